@@ -245,6 +245,9 @@ type Txn interface {
 	// RollbackTo discards the writes after savepoint. Locks and reads are kept, and so are the
 	// conditions of escrow updates, which are reads.
 	RollbackTo(savepoint Savepoint)
+	// SetVisibleWrites makes the reads of the current statement see the writes before position, as a statement
+	// that is nested in it needs. It returns the previous position. A restart still discards the whole statement.
+	SetVisibleWrites(position Savepoint) (previous Savepoint)
 	// FixSnapshot waits at most the clock bound, after which no unlocked read moves the snapshot.
 	// Call it before the client sees a part of an unfinished statement's output.
 	FixSnapshot(ctx context.Context) error

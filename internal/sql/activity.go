@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/settings"
+	"regionsql/internal/sql/sqltxn"
 )
 
 // maxReportedQueryBytes bounds the text that an idle session keeps for pg_stat_activity.
@@ -28,6 +29,10 @@ var (
 // activity is the part of a session that other goroutines use. The session keeps one context and
 // one timer for all of its statements, and replaces the context only after it was cancelled.
 type activity struct {
+	client Client
+	// lastEnd is when the latest statement ended. Only the session's goroutine uses it.
+	lastEnd time.Time
+
 	mutex sync.Mutex
 	// Only the session's goroutine writes the report, so that goroutine reads it without the mutex.
 	activityReport
@@ -46,7 +51,7 @@ type activity struct {
 // activityReport is what pg_stat_activity shows.
 type activityReport struct {
 	isActive                                  bool
-	phase                                     phase
+	phase                                     sqltxn.Phase
 	query                                     string
 	settings                                  *settings.Values
 	transactionStart, queryStart, stateChange time.Time
@@ -56,24 +61,20 @@ type activityReport struct {
 func (s *Session) markActive(text string) error {
 	now, a := time.Now(), &s.activity
 	s.execution.StatementTime = now
-	if s.transaction.phase == phaseIdle && !s.transaction.hasStartTime {
+	if s.txn.GetPhase() == sqltxn.Idle && !s.hasStartTime {
 		s.execution.TransactionTime = now
 	}
 	if len(text) > maxReportedQueryBytes {
 		text = strings.ToValidUTF8(strings.Clone(text[:maxReportedQueryBytes]), "")
 	}
 	if !a.isActive {
-		s.engine.activeCount.Add(1)
+		s.engine.node.ActiveCount.Add(1)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text,
 		s.execution.TransactionTime, now, now
-	timeout := s.settings.StatementTimeout
-	if s.proxy != nil {
-		timeout = max(s.proxy.deadline.Sub(now), time.Nanosecond)
-	}
-	s.setTimerLocked(timeout, errStatementTimeout)
+	a.setTimerLocked(s.settings.StatementTimeout, errStatementTimeout)
 	if a.isCancelled {
 		return context.Cause(s.execution.Ctx)
 	}
@@ -83,10 +84,10 @@ func (s *Session) markActive(text string) error {
 // resetContext gives the following statements a context that is not cancelled.
 func (s *Session) resetContext() {
 	ctx := kv.WithOutcomeContext(context.Background(), func() context.Context {
-		if s.locks == nil {
+		if s.locks.holder == nil {
 			return nil
 		}
-		return s.locks.GetLeaseContext()
+		return s.locks.holder.GetLeaseContext()
 	})
 	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(ctx)
 }
@@ -94,16 +95,16 @@ func (s *Session) resetContext() {
 func (s *Session) markIdle() {
 	a := &s.activity
 	if a.isActive {
-		s.engine.activeCount.Add(-1)
+		s.engine.node.ActiveCount.Add(-1)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isActive, a.phase, a.settings, a.stateChange = false, s.transaction.phase, s.settings.Values, s.work.endTime
+	a.isActive, a.phase, a.settings, a.stateChange = false, s.txn.GetPhase(), s.settings.Values, a.lastEnd
 	if a.isCancelled && a.termination == nil {
 		s.resetContext()
 		a.isCancelled = false
 	}
-	if a.phase != phaseIdle {
+	if a.phase != sqltxn.Idle {
 		s.setTimerLocked(s.settings.IdleTransactionTimeout, errIdleTransactionTimeout)
 	} else if a.idleTermination != nil {
 		s.terminateLocked(a.idleTermination)
@@ -113,12 +114,11 @@ func (s *Session) markIdle() {
 }
 
 // setTimerLocked replaces the pending timeout. A timeout of zero is none.
-func (s *Session) setTimerLocked(timeout time.Duration, cause error) {
-	a := &s.activity
+func (a *activity) setTimerLocked(timeout time.Duration, cause error) {
 	if timeout > 0 {
 		a.timeoutCause, a.deadline = cause, time.Now().Add(timeout)
 		if a.timer == nil {
-			a.timer = time.AfterFunc(timeout, s.handleTimeout)
+			a.timer = time.AfterFunc(timeout, a.CheckDeadline)
 		} else {
 			a.timer.Reset(timeout)
 		}
@@ -128,24 +128,21 @@ func (s *Session) setTimerLocked(timeout time.Duration, cause error) {
 	}
 }
 
-// extendTimeout lets the running statement take another timeout, unless it was already cancelled.
-func (s *Session) extendTimeout(timeout time.Duration) error {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	s.setTimerLocked(timeout, errStatementTimeout)
-	return context.Cause(s.execution.Ctx)
+// GetDeadline implements forward.StatementTimer.
+func (a *activity) GetDeadline() (deadline time.Time, ok bool) {
+	return a.deadline, a.timeoutCause != nil
 }
 
-func (s *Session) stopTimer() {
-	if a := &s.activity; a.timeoutCause != nil {
+func (a *activity) stopTimer() {
+	if a.timeoutCause != nil {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		s.setTimerLocked(0, nil)
+		a.setTimerLocked(0, nil)
 	}
 }
 
-func (s *Session) handleTimeout() {
-	a := &s.activity
+// CheckDeadline implements forward.StatementTimer.
+func (a *activity) CheckDeadline() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	switch {
@@ -153,7 +150,7 @@ func (s *Session) handleTimeout() {
 	case a.isActive:
 		a.cancelLocked(a.timeoutCause)
 	default:
-		s.terminateLocked(a.timeoutCause)
+		a.terminateLocked(a.timeoutCause)
 	}
 }
 
@@ -162,58 +159,57 @@ func (a *activity) cancelLocked(cause error) {
 	a.cancel(cause)
 }
 
-func (s *Session) terminateLocked(cause error) {
-	if a := &s.activity; a.termination == nil {
+func (a *activity) terminateLocked(cause error) {
+	if a.termination == nil {
 		a.termination = cause
 		a.cancelLocked(cause)
-		s.client.Interrupt()
+		a.client.Interrupt()
 	}
 }
 
 // The remaining methods may be called from any goroutine.
 
-func (s *Session) cancelStatement() {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	if s.activity.isActive {
-		s.activity.cancelLocked(errCancelled)
+func (a *activity) cancelStatement() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isActive {
+		a.cancelLocked(errCancelled)
 	}
 }
 
 // Terminate cancels the running statement and interrupts the client, whose goroutine then finds
 // cause through GetTermination.
-func (s *Session) Terminate(cause error) {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	s.terminateLocked(cause)
+func (a *activity) Terminate(cause error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.terminateLocked(cause)
 }
 
 // TerminateWhenIdle calls Terminate as soon as the session is outside a transaction.
-func (s *Session) TerminateWhenIdle(cause error) {
-	a := &s.activity
+func (a *activity) TerminateWhenIdle(cause error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.idleTermination = cause
-	if !a.isActive && a.phase == phaseIdle {
-		s.terminateLocked(cause)
+	if !a.isActive && a.phase == sqltxn.Idle {
+		a.terminateLocked(cause)
 	}
 }
 
 // GetTermination returns the reason for which the connection must end, or nil.
-func (s *Session) GetTermination() error {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	return s.activity.termination
+func (a *activity) GetTermination() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.termination
 }
 
-func (s *Session) getReport() activityReport {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	return s.activity.activityReport
+func (a *activity) getReport() activityReport {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.activityReport
 }
 
 // IsActiveSince reports whether a statement that began before start is still running.
-func (s *Session) IsActiveSince(start time.Time) bool {
-	report := s.getReport()
+func (a *activity) IsActiveSince(start time.Time) bool {
+	report := a.getReport()
 	return report.isActive && report.queryStart.Before(start)
 }

@@ -13,7 +13,7 @@ const minOverloadSessions = 128
 // measureQueueDelay returns the time that a statement waits for a CPU, here and at the nearby node that
 // has the most requests of this one.
 func (e *Engine) measureQueueDelay() time.Duration {
-	if max(e.countSessions(), int(e.activeCount.Load())) < minOverloadSessions {
+	if max(e.countSessions(), int(e.node.ActiveCount.Load())) < minOverloadSessions {
 		return 0
 	}
 	if e.config.Transport == nil {
@@ -26,7 +26,7 @@ func (e *Engine) measureQueueDelay() time.Duration {
 // admitTransaction decides on a transaction once, at its first query or DML statement. BEGIN is never
 // refused: a script would go on without a transaction.
 func (s *Session) admitTransaction(st *step) error {
-	if s.transaction.isAdmitted || st.prepared == nil || st.prepared.statement == nil {
+	if s.txn.IsAdmitted || st.prepared == nil || st.prepared.statement == nil {
 		return nil
 	}
 	admitted := st.prepared
@@ -36,14 +36,5 @@ func (s *Session) admitTransaction(st *step) error {
 	if admitted == nil || admitted.statement.utility != nil {
 		return nil
 	}
-	if s.transaction.isAdmitted = true; s.execution.Txn != nil || !s.settings.HasAdmissionControl {
-		return nil
-	}
-	class := admission.Read
-	if s.transaction.phase == phaseExplicit {
-		class = admission.Block
-	} else if admitted.predictWrites() {
-		class = admission.Write
-	}
-	return s.engine.admission.Wait(s.execution.Ctx, class)
+	return s.executor.Admit(admitted.getQuery().PredictEffects())
 }

@@ -1,18 +1,18 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"regexp"
 
 	"github.com/jackc/pgerrcode"
-	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
-	"regionsql/internal/sql/types"
 )
 
 func convertAdvisoryLock(advisory builtin.AdvisoryLock) sessionlock.Lock {
@@ -26,12 +26,15 @@ func convertAdvisoryLock(advisory builtin.AdvisoryLock) sessionlock.Lock {
 	return sessionlock.Lock{ID: id, Mode: sessionlock.Exclusive}
 }
 
-func (s *Session) getLockOptions(noWait bool) sessionlock.Options {
-	options := sessionlock.Options{StatementOptions: s.getStatementOptions(0), NoWait: noWait}
-	if s.deadlockCount > 0 {
-		options.FirstStart = s.firstVictimStart
-	}
-	return options
+// sessionLocks holds the advisory locks and table locks of a client's session.
+type sessionLocks struct {
+	// holder is nil until the session has its process ID.
+	holder   *sessionlock.Holder
+	activity *activity
+	executor *executor.Executor
+	batch    lockBatch
+	// skipsReleaseWait is set while the session handles a 58R01, which has used up unavailable_timeout.
+	skipsReleaseWait bool
 }
 
 const (
@@ -51,139 +54,112 @@ type lockBatch struct {
 	isSpeculative bool
 }
 
-var (
-	lockFunctionPattern  = regexp.MustCompile(`^pg_(try_)?advisory_(xact_lock|lock|unlock)(_shared)?$`)
-	lockAggregatePattern = regexp.MustCompile(`^(count|bool_and|bool_or|every|array_agg)$`)
-)
-
-// canBatchLocks reports whether statement is a query of which every column takes or releases locks.
-func canBatchLocks(statement *pg_query.Node) bool {
-	targets := statement.GetSelectStmt().GetTargetList()
-	for _, target := range targets {
-		call := target.GetResTarget().GetVal().GetFuncCall()
-		if matchesFunction(lockAggregatePattern, call) && len(call.Args) == 1 {
-			call = call.Args[0].GetFuncCall()
-		}
-		if !matchesFunction(lockFunctionPattern, call) {
-			return false
-		}
-	}
-	return len(targets) > 0
-}
-
-func matchesFunction(pattern *regexp.Regexp, call *pg_query.FuncCall) bool {
-	name := call.GetFuncname()
-	return len(name) > 0 && pattern.MatchString(name[len(name)-1].GetString_().GetSval())
-}
-
-// runPlanInLockBatch is runPlanLocally for a query for which canBatchLocks holds.
-func (s *Session) runPlanInLockBatch(st *step, p *prepared, values []types.Value) (completion, error) {
-	s.lockBatch.isOpen = true
-	defer func() { s.lockBatch = lockBatch{} }()
-	outcome, rowError := s.runPlanLocally(st, p, values)
+// runInBatch calls runQuery, which runs a plan with executor.OnlyUsesAdvisoryLocks.
+func (l *sessionLocks) runInBatch(runQuery func() error) error {
+	l.batch.isOpen = true
+	defer func() { l.batch = lockBatch{} }()
+	rowError := runQuery()
 	if errors.Is(rowError, kv.ErrRestartStatement) || pgerror.IsRetryable(rowError) {
-		s.lockBatch.requests = nil
+		l.batch.requests = nil
 	}
 	// As in PostgreSQL, the rows before an error have had their effect.
-	if err := s.flushLockBatch(); err != nil {
-		return outcome, err
-	}
-	return outcome, rowError
+	return cmp.Or(l.flushLockBatch(), rowError)
 }
 
 // flushLockBatch applies the pending releases, and then the requests, which are all later.
-func (s *Session) flushLockBatch() error {
-	s.locks.RevokeUnusedGrants()
-	requests := s.lockBatch.requests
-	s.lockBatch.requests = nil
-	err := s.acquireAdvisoryLocks(requests, s.getLockOptions(s.lockBatch.isSpeculative))
+func (l *sessionLocks) flushLockBatch() error {
+	l.holder.RevokeUnusedGrants()
+	requests := l.batch.requests
+	l.batch.requests = nil
+	err := l.acquireAdvisoryLocks(requests, l.executor.Txn.NewLockOptions(l.batch.isSpeculative))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return kv.ErrRestartStatement
 	}
 	return err
 }
 
-func (s *Session) acquireAdvisoryLocks(requests []sessionlock.Request, options sessionlock.Options) error {
-	err := s.locks.Acquire(s.execution.Ctx, requests, options)
+func (l *sessionLocks) acquireAdvisoryLocks(requests []sessionlock.Request, options sessionlock.Options) error {
+	err := l.holder.Acquire(l.executor.Context.Ctx, requests, options)
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return err
 	}
 	// After another error the session may hold some of the locks.
 	for _, request := range requests {
-		s.transaction.isSnapshotOutdated = true
+		l.executor.Txn.MarkSnapshotOutdated()
 		if !request.IsTransactional {
-			s.currentStep.isIrreversible = true
+			l.executor.Txn.Request.IsIrreversible = true
 		}
 	}
 	return err
 }
 
 // AcquireAdvisoryLock implements builtin.Session.
-func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error) {
-	if s.proxy != nil {
-		return false, errNotForwardable
-	}
-	s.disableForwarding()
+func (l *sessionLocks) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error) {
+	l.executor.Txn.DisableForwarding()
 	request := sessionlock.Request{Lock: convertAdvisoryLock(lock), IsTransactional: lock.IsTransactional}
-	batch := &s.lockBatch
+	batch := &l.batch
 	if len(batch.requests) == maxBatchedLocks || batch.isSpeculative == wait {
-		if err := s.flushLockBatch(); err != nil {
+		if err := l.flushLockBatch(); err != nil {
 			return false, err
 		}
 	}
-	maySpeculate := s.work.retryCount < maxSpeculativeLockAttempts && !s.currentStep.isIrreversible
+	maySpeculate := l.executor.Txn.Work.RetryCount < maxSpeculativeLockAttempts && !l.executor.Txn.Request.IsIrreversible
 	if batch.isOpen && (wait || maySpeculate) {
-		return s.addToLockBatch(request, !wait)
+		return l.addToLockBatch(request, !wait)
 	}
-	err := s.acquireAdvisoryLocks([]sessionlock.Request{request}, s.getLockOptions(!wait))
+	err := l.acquireAdvisoryLocks([]sessionlock.Request{request}, l.executor.Txn.NewLockOptions(!wait))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
-func (s *Session) addToLockBatch(request sessionlock.Request, isSpeculative bool) (isAdded bool, err error) {
+func (l *sessionLocks) addToLockBatch(request sessionlock.Request, isSpeculative bool) (isAdded bool, err error) {
 	if isSpeculative {
-		isFree, err := s.locks.IsFree(s.execution.Ctx, request.Lock, s.getStatementOptions(0))
+		isFree, err := l.holder.IsFree(l.executor.Context.Ctx, request.Lock, l.executor.Txn.NewStatementOptions(0))
 		if err != nil || !isFree {
 			return false, err
 		}
 	}
-	s.lockBatch.requests, s.lockBatch.isSpeculative = append(s.lockBatch.requests, request), isSpeculative
+	l.batch.requests, l.batch.isSpeculative = append(l.batch.requests, request), isSpeculative
 	return true, nil
 }
 
 // ReleaseAdvisoryLock implements builtin.Session.
-func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLock) (bool, error) {
-	if s.proxy != nil {
-		return false, errNotForwardable
-	}
-	if len(s.lockBatch.requests) > 0 {
-		if err := s.flushLockBatch(); err != nil {
+func (l *sessionLocks) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLock) (bool, error) {
+	if len(l.batch.requests) > 0 {
+		if err := l.flushLockBatch(); err != nil {
 			return false, err
 		}
 	}
-	wasHeld := s.locks.ReleaseSessionLock(convertAdvisoryLock(lock))
-	if !s.lockBatch.isOpen {
-		s.locks.RevokeUnusedGrants()
+	wasHeld := l.holder.ReleaseSessionLock(convertAdvisoryLock(lock))
+	if !l.batch.isOpen {
+		l.holder.RevokeUnusedGrants()
 	}
 	if wasHeld {
-		s.currentStep.isIrreversible = true
+		l.executor.Txn.Request.IsIrreversible = true
 	} else {
-		s.writeNotice("WARNING",
+		writeNotice(l.activity.client, l.executor.Settings.Values, "WARNING",
 			pgerror.New(pgerrcode.Warning, "this session does not hold advisory lock %d", lock.Key))
 	}
 	return wasHeld, nil
 }
 
 // ReleaseAdvisoryLocks implements builtin.Session.
-func (s *Session) ReleaseAdvisoryLocks(context.Context) error {
-	if s.proxy != nil {
-		return errNotForwardable
-	}
-	err := s.flushLockBatch()
-	if s.locks.ReleaseSessionLocks() {
-		s.currentStep.isIrreversible = true
+func (l *sessionLocks) ReleaseAdvisoryLocks(context.Context) error {
+	err := l.flushLockBatch()
+	if l.holder.ReleaseSessionLocks() {
+		l.executor.Txn.Request.IsIrreversible = true
 	}
 	return err
+}
+
+// open gives the session, which has got its process ID, a holder.
+func (l *sessionLocks) open(manager *sessionlock.Manager, pid int32, database schema.OID) {
+	type lockSession struct {
+		*activity
+		*sessionLocks
+	}
+	l.holder = manager.NewHolder(lockSession{l.activity, l}, pid, database)
+	l.executor.Txn.Locks, l.executor.Txn.ProcessID = l.holder, pid
 }

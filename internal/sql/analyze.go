@@ -14,22 +14,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/transport"
 )
-
-func (s *Session) getTableStatistics(oid schema.OID) *tablestats.Entry {
-	return s.engine.tableStatistics.GetEntry(s.catalog, oid)
-}
-
-// EstimateRowCount implements builtin.Session.
-func (s *Session) EstimateRowCount(table schema.OID) float64 {
-	statistics := s.getTableStatistics(table).GetStatistics()
-	if statistics == nil {
-		return -1
-	}
-	return statistics.RowCount
-}
 
 // runVacuum runs ANALYZE. VACUUM by itself only checks the names, because old versions are removed continuously.
 func (s *Session) runVacuum(_ *step, node *pg_query.VacuumStmt) (completion, error) {
@@ -52,7 +38,7 @@ func (s *Session) resolveVacuumTables(node *pg_query.VacuumStmt) (relations []*s
 		return nil, err
 	}
 	if node.Rels == nil {
-		return s.catalog.ListTables(s.database.OID), nil
+		return s.getCatalog().ListTables(s.database.OID), nil
 	}
 	for _, name := range node.Rels {
 		relation, err := s.resolveTable(name.GetVacuumRelation().Relation)
@@ -76,12 +62,12 @@ func (s *Session) analyzeTables(relations []*schema.Table) error {
 		if relation.Kind != schema.TableKind || ctx.Err() != nil {
 			continue
 		}
-		if s.catalog.CheckOwner(user, relation) != nil && s.catalog.CheckOwner(user, s.database) != nil {
+		if s.getCatalog().CheckOwner(user, relation) != nil && s.getCatalog().CheckOwner(user, s.database) != nil {
 			s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning,
 				`skipping "%s": only the owner of the table or of the database can analyze it`, relation.Name))
 			continue
 		}
-		s.engine.tableStatistics.Refresh(ctx, s.catalog, relation)
+		s.engine.node.TableStatistics.Refresh(ctx, s.getCatalog(), relation)
 		request := codec.Append(nil, &analyzeRequest{relation.OID})
 		replies := s.engine.callPeers(ctx, peers, protocol.MethodAnalyze, request, analyzeTimeout)
 		// An unreachable node delays only the first table.
@@ -102,9 +88,9 @@ func (e *Engine) serveAnalyze(request transport.Request) {
 		return
 	}
 	go func() {
-		catalog, err := e.readCatalog(e.ctx, kv.StatementOptions{UnavailableTimeout: analyzeTimeout})
+		catalog, err := e.node.ReadCatalog(e.ctx, kv.StatementOptions{UnavailableTimeout: analyzeTimeout})
 		if err == nil && catalog.GetTable(message.table) != nil {
-			e.tableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(message.table))
+			e.node.TableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(message.table))
 		}
 		request.Reply(codec.Append(nil, &message))
 	}()

@@ -3,14 +3,12 @@ package sql
 import (
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/settings"
 )
@@ -24,24 +22,15 @@ const (
 	planChargeDivisor  = 128
 )
 
-// statement is what depends only on a statement's text. All sessions share it.
+// statement is an executor.Statement, or a utility statement. All sessions share it.
 type statement struct {
-	parse.Statement
+	executor.Statement
 	tokenCount int
 	// utility is nil for a statement that package plan compiles.
-	utility *utility
-	// maxStaleness is the bound of the hint, if there is one.
-	maxStaleness time.Duration
-	statistics   *statementStatistics
-	// ownProfile serves a statement that shares its statistics with unrelated ones.
-	ownProfile kv.StatementProfile
-	// isInner marks the query within a utility statement, which has no text of its own.
-	isInner bool
+	utility    *utility
+	statistics *statementStatistics
 	// mayContainPassword keeps the text from other sessions.
 	mayContainPassword bool
-
-	// plans is immutable, newest first.
-	plans atomic.Pointer[[]*compiledPlan]
 }
 
 // textCache is a bounded map from text. It evicts entries at random, so a lookup writes nothing
@@ -117,26 +106,39 @@ func (e *Engine) findStatement(text string) (*statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &statement{
-		Statement: parsed, tokenCount: tokenCount, utility: findUtility(parsed.Node),
-		statistics: e.statistics.find(text),
+	result := &statement{tokenCount: tokenCount, utility: findUtility(parsed.Node), statistics: e.statistics.find(text)}
+	result.Statement = executor.Statement{
+		Statement: parsed, Fingerprint: result.statistics.fingerprint, History: result.statistics.newHistory(),
 	}
 	result.mayContainPassword = parsed.Node.GetCreateRoleStmt() != nil || parsed.Node.GetAlterRoleStmt() != nil
 	if parsed.MaxStaleness != "" {
-		if result.maxStaleness, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
+		if result.StalenessBound, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
 			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`,
 				parsed.MaxStaleness, err)
 		}
 		if result.utility != nil && !result.utility.acceptsHint {
-			return nil, newMisplacedHintError()
+			return nil, executor.NewMisplacedHintError()
 		}
 	}
 	e.statements.byText.put(parsed.Source, result)
 	return result, nil
 }
 
-func newMisplacedHintError() error {
-	return pgerror.Unsupported("the max_staleness hint on a statement other than a read-only query")
+// plannedStatements implements executor.StatementCache.
+type plannedStatements struct{ engine *Engine }
+
+func (c plannedStatements) FindStatement(text string) (*executor.Statement, error) {
+	found, err := c.engine.findStatement(text)
+	if err != nil {
+		return nil, err
+	} else if found.utility != nil {
+		return nil, pgerror.Unsupported("a statement other than a query or DML outside a client's session")
+	}
+	return &found.Statement, nil
+}
+
+func (c plannedStatements) ChargePlan(statement *executor.Statement, byteCount int) {
+	c.engine.statements.byText.addCharge(statement.Source, byteCount/planChargeDivisor)
 }
 
 // findNormalized is findStatement, but replaces inlined literals with parameters as shape says. The

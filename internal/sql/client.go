@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -94,21 +95,25 @@ func checkResultRowSize(byteCount int) {
 	pgerror.Raise(new(memory.Meter).Add(byteCount))
 }
 
-func (s *Session) getWrittenOffset() int64 {
-	_, written := s.client.GetOffsets()
+func getWrittenOffset(client Client) int64 {
+	_, written := client.GetOffsets()
 	return written
 }
 
 // isUnflushed reports whether the client has received none of the output from offset on.
-func (s *Session) isUnflushed(offset int64) bool {
-	flushed, _ := s.client.GetOffsets()
+func isUnflushed(client Client, offset int64) bool {
+	flushed, _ := client.GetOffsets()
 	return flushed <= offset
 }
 
-// writeNotice sends notice unless client_min_messages suppresses its severity.
 func (s *Session) writeNotice(severity string, notice *pgerror.Error) {
-	level := s.settings.GetText("client_min_messages")
+	writeNotice(s.client, s.settings.Values, severity, notice)
+}
+
+// writeNotice sends notice unless client_min_messages suppresses its severity.
+func writeNotice(client Client, values *settings.Values, severity string, notice *pgerror.Error) {
+	level := values.GetText("client_min_messages")
 	if level != "error" && (level != "warning" || severity == "WARNING") {
-		s.client.WriteNotice(severity, notice)
+		client.WriteNotice(severity, notice)
 	}
 }

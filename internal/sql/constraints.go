@@ -8,13 +8,9 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
-	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 )
-
-var noDeferral = exec.ConstraintModes{exec.AllConstraints: false}
 
 // runSetConstraints keeps the modes in the settings, like SET LOCAL, so that every rollback restores them.
 func (s *Session) runSetConstraints(_ *step, node *pg_query.ConstraintsSetStmt) (completion, error) {
@@ -38,17 +34,17 @@ func (s *Session) runSetConstraints(_ *step, node *pg_query.ConstraintsSetStmt) 
 	changed := *s.settings.Values
 	changed.ConstraintModes = modes
 	s.settings.Replace(&changed, s.settings.Committed)
-	return newCompletion("SET CONSTRAINTS"), s.verifyDeferredKeys(modes)
+	return newCompletion("SET CONSTRAINTS"), s.executor.VerifyDeferredKeys(modes)
 }
 
 // resolveDeferrableKeys returns the foreign keys called name in the first namespace that has any.
 func (s *Session) resolveDeferrableKeys(name *pg_query.RangeVar, defers bool) (oids []schema.OID, err error) {
-	resolver := s.resolver
+	resolver := s.txn.Schema.Resolver
 	if name.Schemaname != "" {
 		resolver.SearchPath = []string{name.Schemaname}
 	}
 	for _, namespace := range resolver.ListSearchedNamespaces() {
-		for _, table := range s.catalog.FilterTables(func(t *schema.Table) bool {
+		for _, table := range s.getCatalog().FilterTables(func(t *schema.Table) bool {
 			return t.Namespace == namespace.OID
 		}) {
 			index := slices.IndexFunc(table.ForeignKeys, func(key schema.ForeignKey) bool {
@@ -67,17 +63,4 @@ func (s *Session) resolveDeferrableKeys(name *pg_query.RangeVar, defers bool) (o
 		}
 	}
 	return nil, pgerror.New(pgerrcode.UndefinedObject, `constraint "%s" does not exist`, name.Relname)
-}
-
-// verifyDeferredKeys runs, as a statement of its own, the postponed checks that modes does not defer.
-func (s *Session) verifyDeferredKeys(modes exec.ConstraintModes) error {
-	if len(s.execution.DeferredKeys) == 0 {
-		return nil
-	}
-	return repeatOnRestart(func() error {
-		if err := s.beginStatement(kv.TxnOptions{}, false, 0); err != nil {
-			return err
-		}
-		return dml.VerifyDeferredKeys(s.newEnvironment(""), &s.execution, modes)
-	})
 }

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/table"
 )
 
@@ -26,7 +27,7 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 	switch {
 	case len(node.Attlist) > 0 || node.IsFrom && len(node.Options) > 0:
 		return completion{}, pgerror.Unsupported("COPY regionsql.backup with columns or options")
-	case !st.isSingleStatement:
+	case !s.txn.Request.IsSingleStatement:
 		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction,
 			"COPY regionsql.backup cannot run inside a transaction block")
 	case node.IsFrom:
@@ -60,7 +61,8 @@ func (s *Session) parseExcludedRegions(options []*pg_query.Node) (names []string
 }
 
 func (s *Session) runBackup(options []*pg_query.Node) error {
-	if err := cmp.Or(s.beginStatement(kv.TxnOptions{ReadOnly: true}, false, 0), s.checkBackupPrivilege()); err != nil {
+	start := sqltxn.StatementStart{Txn: kv.TxnOptions{ReadOnly: true}}
+	if err := cmp.Or(s.beginStatement(start), s.checkBackupPrivilege()); err != nil {
 		return err
 	}
 	excluded, err := s.parseExcludedRegions(options)
@@ -75,8 +77,8 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 		return err
 	}
 	// A restored cluster has no fence, so it would never skip the lost values.
-	if len(s.catalog.FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil })) > 0 {
-		if err := s.engine.sequences.CheckPositionsRecovered(s.execution.Ctx, s.execution.Txn); err != nil {
+	if len(s.getCatalog().FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil })) > 0 {
+		if err := s.engine.node.Sequences.CheckPositionsRecovered(s.execution.Ctx, s.execution.Txn); err != nil {
 			return err
 		}
 	}
@@ -85,10 +87,10 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,
 	}
 	s.client.StartCopyOut(true, 0)
-	s.usedObjects.AddAll()
+	s.txn.Schema.RecordUseOfAll()
 	// An outdated index is exported as it is, and upgraded after the restore.
-	s.execution.RemoveKeyChecker(outdatedIndexChecker{s, s.catalog})
-	err = backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, origin, copyDataWriter{s.client})
+	s.txn.Schema.AllowOutdatedIndexes()
+	err = backup.Export(s.execution.Ctx, s.execution.Txn, s.getCatalog(), origin, copyDataWriter{s.client})
 	if err == nil {
 		s.client.FinishCopyOut()
 	}
@@ -104,7 +106,7 @@ func (w copyDataWriter) Write(data []byte) (int, error) {
 }
 
 func (s *Session) runRestore(st *step) (completion, error) {
-	if err := s.checkWritable("COPY FROM"); err != nil {
+	if err := s.txn.CheckWritable("COPY FROM"); err != nil {
 		return completion{}, err
 	}
 	if err := s.refreshCatalog(0); err != nil {
@@ -113,7 +115,7 @@ func (s *Session) runRestore(st *step) (completion, error) {
 	if err := s.checkBackupPrivilege(); err != nil {
 		return completion{}, err
 	}
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	input, err := s.client.StartCopyIn(true, 0)
 	if err != nil {
 		return completion{}, err

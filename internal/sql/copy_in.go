@@ -12,12 +12,12 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/copyformat"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
@@ -26,10 +26,10 @@ const maxRewindBytes = 16 << 20
 
 // rewindableReader keeps the start of the client's COPY data, which the client sends only once.
 type rewindableReader struct {
-	source io.Reader
-	step   *step
-	kept   []byte
-	offset int
+	source  io.Reader
+	request *sqltxn.Request
+	kept    []byte
+	offset  int
 }
 
 func (r *rewindableReader) Read(buffer []byte) (int, error) {
@@ -41,7 +41,7 @@ func (r *rewindableReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
 	r.offset += length
 	if r.offset > maxRewindBytes {
-		r.kept, r.step.isIrreversible = nil, true
+		r.kept, r.request.IsIrreversible = nil, true
 	} else {
 		r.kept = append(r.kept, buffer[:length]...)
 	}
@@ -88,20 +88,18 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err := checkCopySupported(node); err != nil {
 		return completion{}, err
 	}
-	if err := s.checkWritable("COPY FROM"); err != nil {
+	if err := s.txn.CheckWritable("COPY FROM"); err != nil {
 		return completion{}, err
 	}
-	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {
+	if err := s.beginStatement(sqltxn.StatementStart{MayWrite: true}); err != nil {
 		return completion{}, err
 	}
-	load, err := newCopyLoad(s.newEnvironment(""), &s.execution, node)
+	load, err := newCopyLoad(s.executor.NewEnvironment(""), s.execution, node)
 	if err != nil {
 		return completion{}, err
 	}
-	s.getTableStatistics(load.relation.OID).MarkUsed()
-	tableLocks := s.newTableLockSet()
-	tableLocks.addWrite(load.relation, schema.Insert)
-	if err := s.useTables(tableLocks.locks); err != nil {
+	s.executor.GetTableStatistics(load.relation.OID).MarkUsed()
+	if err := s.txn.UseTables(sqltxn.ListInsertLocks(s.getCatalog(), load.relation)); err != nil {
 		return completion{}, err
 	}
 	if st.copyIn == nil {
@@ -110,7 +108,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 			return completion{}, err
 		}
 		// The request for data reveals nothing, so a retry starts after it.
-		st.copyIn, st.start = &rewindableReader{source: source, step: st}, s.getWrittenOffset()
+		st.copyIn, st.start = &rewindableReader{source: source, request: &s.txn.Request}, getWrittenOffset(s.client)
 	}
 	st.copyIn.offset = 0
 	var rowCount int64
@@ -118,7 +116,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if len(load.ordinals) > 0 && canStartWithByteOrderMark(load.relation.Columns[load.ordinals[0]].Type) {
 		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
 	}
-	err = s.runWithoutSchemaRestart(func() (err error) {
+	err = s.txn.Schema.RunWithoutRestart(func() (err error) {
 		if err := load.addRows(reader); err != nil {
 			return err
 		}

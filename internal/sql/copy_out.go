@@ -7,7 +7,6 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/copyformat"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
@@ -95,8 +94,7 @@ func (s *Session) buildCopyQuery(st *step, node *pg_query.CopyStmt) (*pg_query.N
 	if err := checkCopySupported(node); err != nil || node.Query != nil {
 		return node.Query, err
 	}
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement}, false,
-		s.getStaleness(st.prepared.statement, false)); err != nil {
+	if err := s.beginStatementFor(st.prepared.statement, 0); err != nil {
 		return nil, err
 	}
 	relation, err := s.resolveTable(node.Relation)

@@ -78,7 +78,7 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 	if err != nil {
 		return completion{}, err
 	}
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	request.Input, err = s.client.StartCopyIn(true, 0)
 	if err != nil {
 		return completion{}, err
@@ -89,7 +89,7 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 		_ = s.client.Flush() // The statement's result reports a lost connection.
 	}
 	request.Authorize = s.authorizeRecovery
-	request.Session = &s.execution
+	request.Session = s.execution
 	err = s.engine.config.Recover(s.execution.Ctx, request)
 	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss,
 		"accepts_partial_transactions", request.AcceptsPartialTransactions, "error", err)
@@ -100,11 +100,11 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 	if s.engine.config.Recover == nil {
 		return pgerror.Unsupported("recovery without a cluster")
 	}
-	if !st.isSingleStatement {
+	if !s.txn.Request.IsSingleStatement {
 		return pgerror.New(pgerrcode.ActiveSQLTransaction,
 			"COPY regionsql.recovery cannot run inside a transaction block")
 	}
-	if err := s.checkWritable("COPY FROM"); err != nil {
+	if err := s.txn.CheckWritable("COPY FROM"); err != nil {
 		return err
 	}
 	switch err := s.refreshCatalog(0); {
@@ -126,7 +126,7 @@ func (s *Session) authorizeRecovery() error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkLoginRole(catalog); err != nil {
+	if err := s.login.checkLoginRole(catalog); err != nil {
 		return err
 	}
 	if !catalog.IsSuperuser(s.settings.GetUser()) {

@@ -6,6 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/sqltxn"
 )
 
 // The bits of DeclareCursorStmt.Options, in PostgreSQL's numbering.
@@ -26,21 +27,21 @@ func prepareCursorQuery(outer *prepared) (*prepared, error) {
 
 func (s *Session) runDeclare(st *step, node *pg_query.DeclareCursorStmt) (completion, error) {
 	cursor := &portal{hasRun: true, formats: Formats{node.Options&binaryCursor != 0},
-		isHoldable: node.Options&holdableCursor != 0, savepointCount: len(s.transaction.savepoints)}
+		isHoldable: node.Options&holdableCursor != 0, savepointCount: s.txn.CountSavepoints()}
 	if node.Options&scrollableCursor != 0 {
 		return completion{}, pgerror.Unsupported("DECLARE SCROLL CURSOR")
-	} else if st.isSingleStatement && !cursor.isHoldable {
-		return completion{}, newNoBlockError("DECLARE CURSOR")
+	} else if s.txn.Request.IsSingleStatement && !cursor.isHoldable {
+		return completion{}, sqltxn.NewNoBlockError("DECLARE CURSOR")
 	}
 	err := s.openCursor(st, cursor)
 	if err == nil {
-		err = s.addPortal(node.Portalname, cursor)
+		err = s.portals.add(node.Portalname, cursor)
 	}
 	if err != nil {
 		cursor.close()
 		return completion{}, err
 	}
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	outcome := newCompletion("DECLARE CURSOR")
 	if cursor.result.options.MaxStaleness > 0 {
 		outcome.staleTimestamp = s.execution.Txn.ReadTimestamp()
@@ -53,7 +54,7 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 	if err != nil {
 		return err
 	}
-	values, err := s.openPlan(st, p, slices.Clone(st.parameters))
+	values, err := s.openPlan(p, slices.Clone(st.parameters))
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 }
 
 func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
-	cursor := s.portals[node.Portalname]
+	cursor := s.portals.named[node.Portalname]
 	if cursor == nil || node.Ismove {
 		return Description{}, nil
 	}
@@ -80,7 +81,7 @@ func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
 }
 
 func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completion, err error) {
-	cursor, err := s.findPortal(node.Portalname)
+	cursor, err := s.portals.find(node.Portalname)
 	switch {
 	case err != nil:
 		return outcome, err
@@ -91,7 +92,7 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 	case st.maxRows > 0 && st.maxRows < node.HowMany && !node.Ismove:
 		return outcome, pgerror.Unsupported("FETCH of more rows than the limit of the Execute message")
 	}
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	rows := &cursor.result
 	defer s.resumeResult(rows)()
 	if node.Ismove {
@@ -102,7 +103,7 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 		s.client.WriteRowDescription(cursor.prepared.columns, st.formats)
 	}
 	outcome.command = "FETCH"
-	outcome.rowCount, err = s.sendRows(rows, st, node.HowMany)
+	outcome.rowCount, err = s.output.sendRows(rows, st, node.HowMany)
 	return outcome, err
 }
 
@@ -118,12 +119,12 @@ func skipRows(r *result, count int64) (completion, error) {
 }
 
 func (s *Session) runClose(st *step, node *pg_query.ClosePortalStmt) (completion, error) {
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	if node.Portalname == "" {
-		s.closePortals(func(p *portal) bool { return p != st.portal })
+		s.portals.closeMatching(func(p *portal) bool { return p != st.portal })
 		return newCompletion("CLOSE CURSOR ALL"), nil
 	}
-	_, err := s.findPortal(node.Portalname)
+	_, err := s.portals.find(node.Portalname)
 	s.ClosePortal(node.Portalname)
 	return newCompletion("CLOSE CURSOR"), err
 }

@@ -75,9 +75,9 @@ func (s *Session) requireUnusedDatabase(statement *pg_query.Node) error {
 	if rename := statement.GetRenameStmt(); rename.GetRenameType() == pg_query.ObjectType_OBJECT_DATABASE {
 		name = rename.Subname
 	}
-	database := s.catalog.FindDatabase(name)
+	database := s.getCatalog().FindDatabase(name)
 	if database == nil || database.OID == s.database.OID ||
-		s.catalog.CheckOwner(s.settings.GetUser(), database) != nil {
+		s.getCatalog().CheckOwner(s.settings.GetUser(), database) != nil {
 		return nil
 	}
 	isForced := slices.ContainsFunc(statement.GetDropdbStmt().GetOptions(), func(option *pg_query.Node) bool {

@@ -1,13 +1,10 @@
 // Package sql runs the statements of client sessions.
 //
-// A statement takes this path. Session.RunQuery or Session.Prepare finds its syntax tree in the
-// statementCache, after replacing inlined literals with parameters. Session.runStep opens the
-// transaction and records the statement for a possible replay. Session.openPlan reads the schema
-// and finds the plan, which all sessions share. Session.sendRows pulls rows from package exec into
-// the Client's buffer, and Session.finishStatement commits an implicit transaction and writes the
-// command tag. While the client has seen nothing, a conflict is retried by Session.replaySteps, and
-// a lone write to another region is shipped there by Session.forwardStatement, as is a long query
-// by Session.maybeForwardQuery.
+// A statement takes this path. Session.RunQuery or Session.Prepare finds its syntax tree in the statementCache, after
+// replacing inlined literals with parameters. Session.runStep starts the sqltxn.Transaction. Executor.Open reads the
+// schema and finds the plan, which all sessions share, and Executor.Run writes its rows to the session's rowOutput.
+// Session.finishStatement commits an implicit transaction and writes the command tag. While the client has seen
+// nothing, Session.retrySteps hides a conflict, and a forward.Sender ships a lone statement to the region of its rows.
 package sql
 
 import (
@@ -19,7 +16,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +27,8 @@ import (
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/forward"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
@@ -67,6 +65,8 @@ type Config struct {
 	Jobs *jobs.Registry
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
+	// ListRowTriggers, which tests set, gives tables their triggers. No statement creates one.
+	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// ClusterID identifies the cluster in its backups.
 	ClusterID string
 	Recover   RecoveryHandler
@@ -83,30 +83,19 @@ type Engine struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
-	initialRegions  []string
-	catalogs        schema.Cache
-	schemaChanges   *ddl.Manager
-	sequences       *table.Sequences
-	locks           *sessionlock.Manager
-	statements      statementCache
-	statistics      statisticsTable
-	tableStatistics *tablestats.Collector
-	admission       *admission.Controller
-	metrics         metrics
-	// activeCount is the number of sessions that are running a request.
-	activeCount atomic.Int64
-	// sideSessions pools the kv.Session values of transactions that are not a client's.
-	sideSessions sync.Pool
-	// proxySessions pools the *Session values that run forwarded statements.
-	proxySessions  sync.Pool
-	combiner       updateCombiner
-	fallbackQueues fallbackQueues
+	node          executor.Node
+	forwarding    *forward.Node
+	schemaChanges *ddl.Manager
+	locks         *sessionlock.Manager
+	statements    statementCache
+	statistics    statisticsTable
+	admission     *admission.Controller
+	metrics       metrics
 
 	mutex             sync.Mutex
 	sessions          map[int32]*Session
+	jobPIDs           map[int32]bool
 	lastSessionNumber uint32
-	// forwardedQueries holds the client's process ID for each proxy session that runs a query.
-	forwardedQueries map[*Session]int32
 }
 
 // NewEngine returns an engine that serves statements forwarded through config.Store. It must be
@@ -116,30 +105,27 @@ func NewEngine(config Config) *Engine {
 	if config.Jobs == nil {
 		config.Jobs = jobs.NewRegistry(jobs.Config{Store: config.Store, Logger: config.Logger})
 	}
-	e := &Engine{config: config, sessions: map[int32]*Session{}, admission: admission.NewController()}
+	e := &Engine{
+		config: config, sessions: map[int32]*Session{}, jobPIDs: map[int32]bool{}, admission: admission.NewController(),
+	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.initialRegions = config.Store.InitialRegions()
+	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
+	e.configureNode()
 	e.schemaChanges = ddl.NewManager(ddl.Config{
-		Store: config.Store, Catalogs: &e.catalogs, Logger: config.Logger, Jobs: config.Jobs, Sessions: jobSessions{e},
+		Store: config.Store, Catalogs: &e.node.Catalogs, Logger: config.Logger, Jobs: config.Jobs, Sessions: jobSessions{e},
 		GetGlobalFenceTime: config.GetGlobalFenceTime,
 	})
-	e.sequences = table.NewSequences(config.Store)
-	e.sequences.GetGlobalFenceTime = config.GetGlobalFenceTime
-	e.tableStatistics = tablestats.NewCollector(config.Store, config.Logger)
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,
 		Transport: config.Transport, ListPeers: config.ListPeers, FindNode: getSessionNode,
 	})
-	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
-	e.forwardedQueries = map[*Session]int32{}
-	e.sideSessions.New = func() any { return config.Store.NewSession() }
-	e.proxySessions.New = func() any { return e.newProxySession() }
+	e.forwarding = forward.NewNode(e.ctx, &e.node, e.locks, e.metrics.forwards)
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	e.background.Go(e.watchLeadership)
-	e.background.Go(func() { e.tableStatistics.Run(e.ctx, e.readCatalog) })
+	e.background.Go(func() { e.node.TableStatistics.Run(e.ctx, e.node.ReadCatalog) })
 	e.schemaChanges.RegisterJobs()
 	backup.RegisterJobs(config.Jobs)
-	config.Store.SetForwardHandler(e.serveForwarded)
+	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
@@ -149,13 +135,28 @@ func NewEngine(config Config) *Engine {
 	return e
 }
 
+func (e *Engine) configureNode() {
+	n, config := &e.node, &e.config
+	n.Store, n.InitialRegions, n.Sequences = config.Store, config.Store.InitialRegions(), table.NewSequences(config.Store)
+	n.Sequences.GetGlobalFenceTime = config.GetGlobalFenceTime
+	n.RequestIndexUpgrade = config.Jobs.WakeCoordinator
+	n.Commits, n.Rollbacks, n.Retries, n.Plans = e.metrics.commits, e.metrics.rollbacks, e.metrics.retries, e.metrics.plans
+	n.Logger, n.Version, n.Cluster, n.Admission = config.Logger, config.Version, config.Cluster, e.admission
+	n.Statements, n.TableStatistics = plannedStatements{e}, tablestats.NewCollector(config.Store, config.Logger)
+	n.Options = executor.Options{
+		CreateTemporaryFile: config.CreateTemporaryFile, GetTableStatistics: config.GetTableStatistics,
+		ListRowTriggers: config.ListRowTriggers,
+	}
+}
+
 // Close stops the engine's background work.
 func (e *Engine) Close() {
 	e.config.Jobs.Close()
 	e.cancel()
 	e.background.Wait()
+	e.forwarding.WaitForTasks()
 	e.locks.WaitForTasks()
-	e.sequences.Close()
+	e.node.Sequences.Close()
 }
 
 // ErrOtherRootPassword means that Bootstrap has changed nothing.
@@ -166,8 +167,8 @@ func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 	if rootPassword == "" {
 		return nil
 	}
-	return e.runSideTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		catalog, err := e.catalogs.LockCatalog(ctx, txn)
+	return e.node.RunSideTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		catalog, err := e.node.Catalogs.LockCatalog(ctx, txn)
 		if err != nil {
 			return err
 		}
@@ -183,39 +184,38 @@ func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 	})
 }
 
-func (e *Engine) runSideTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) error {
-	session := e.sideSessions.Get().(kv.Session)
-	defer e.sideSessions.Put(session)
-	return kv.RunTransaction(ctx, session, options, body)
-}
-
-// readCatalog returns the committed schema.
-func (e *Engine) readCatalog(ctx context.Context, options kv.StatementOptions) (catalog *schema.Catalog, err error) {
-	err = e.runSideTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		txn.BeginStatement(options)
-		catalog, err = e.catalogs.GetCatalog(ctx, txn)
-		return err
-	})
-	return catalog, err
-}
-
 func getSessionNode(pid int32) kv.NodeID { return kv.NodeID(uint32(pid) >> sessionNumberBits) }
+
+func (e *Engine) findFreePIDLocked() (pid int32) {
+	for pid == 0 || e.sessions[pid] != nil || e.jobPIDs[pid] {
+		e.lastSessionNumber = (e.lastSessionNumber + 1) % (1 << sessionNumberBits)
+		pid = int32((uint32(e.config.NodeID)<<sessionNumberBits | e.lastSessionNumber) & math.MaxInt32)
+	}
+	return pid
+}
 
 // addSession assigns session a free process ID.
 func (e *Engine) addSession(session *Session) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for session.pid == 0 || e.sessions[session.pid] != nil {
-		e.lastSessionNumber = (e.lastSessionNumber + 1) % (1 << sessionNumberBits)
-		session.pid = int32((uint32(e.config.NodeID)<<sessionNumberBits | e.lastSessionNumber) & math.MaxInt32)
-	}
+	session.pid = e.findFreePIDLocked()
 	e.sessions[session.pid] = session
 }
 
-func (e *Engine) removeSession(session *Session) {
+func (e *Engine) reserveJobPID() int32 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.sessions, session.pid)
+	pid := e.findFreePIDLocked()
+	e.jobPIDs[pid] = true
+	return pid
+}
+
+// releasePID undoes addSession or reserveJobPID.
+func (e *Engine) releasePID(pid int32) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.sessions, pid)
+	delete(e.jobPIDs, pid)
 }
 
 func (e *Engine) findSession(pid int32) *Session {

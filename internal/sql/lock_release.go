@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/executor"
 )
 
 const (
@@ -15,12 +16,15 @@ const (
 
 // WaitForRelease implements sessionlock.Session. On a healthy cluster a released lock is free once the client
 // has its response.
-func (s *Session) WaitForRelease(done <-chan struct{}, leaseEnd time.Time) {
-	if s.isFailingAsUnavailable {
-		return
+func (l *sessionLocks) WaitForRelease(done <-chan struct{}, leaseEnd time.Time) {
+	if !l.skipsReleaseWait {
+		waitForRelease(l.executor, done, leaseEnd, l.activity.GetTermination)
 	}
-	timeout := time.After(min(max(s.settings.UnavailableTimeout, minReleaseTimeout), time.Until(leaseEnd)))
-	for cancelled := s.execution.Ctx.Done(); ; cancelled = nil {
+}
+
+func waitForRelease(x *executor.Executor, done <-chan struct{}, leaseEnd time.Time, getTermination func() error) {
+	timeout := time.After(min(max(x.Settings.UnavailableTimeout, minReleaseTimeout), time.Until(leaseEnd)))
+	for cancelled := x.Context.Ctx.Done(); ; cancelled = nil {
 		select {
 		case <-done:
 			return
@@ -28,7 +32,7 @@ func (s *Session) WaitForRelease(done <-chan struct{}, leaseEnd time.Time) {
 			return
 		case <-cancelled:
 			// After a termination the node may stop, which would end the release.
-			if termination := s.GetTermination(); termination == nil {
+			if termination := getTermination(); termination == nil {
 				timeout = time.After(cancelledReleaseTimeout)
 			} else if pgerror.GetCode(termination) == pgerror.RegionUnavailable {
 				return // The client must learn of a lost lease before another session gets the lock.

@@ -43,7 +43,7 @@ func (s *Session) listLocks() (rows [][]types.Value) {
 		}
 	}
 	if lister, ok := s.engine.config.Store.(kv.LockLister); ok {
-		indexes := table.NewIndexDirectory(s.catalog, s.execution.Regions)
+		indexes := table.NewIndexDirectory(s.getCatalog(), s.execution.Regions)
 		for _, lock := range lister.ListLocks(s.execution.Ctx) {
 			rows = append(rows, s.describeRowLock(lock, indexes.FindIndex(lock.Span.Start)).listValues())
 		}
@@ -89,7 +89,7 @@ func (s *Session) describeRowLock(lock kv.Lock, index *table.Index) lockRow {
 
 func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte) {
 	relation := index.Layout.Table
-	row.database = types.NewInt(int64(s.catalog.GetNamespace(relation.Namespace).Database))
+	row.database = types.NewInt(int64(s.getCatalog().GetNamespace(relation.Namespace).Database))
 	row.relation = types.NewInt(int64(index.OID))
 	if index.IsPrimary() {
 		row.relation = types.NewInt(int64(relation.OID))
@@ -97,7 +97,7 @@ func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte
 	if home := kv.GetPartition(key).Home; home != kv.GlobalHome {
 		row.homeRegion = types.NewString(s.engine.config.Store.GetRegionName(home))
 	}
-	if s.catalog.CanReadRows(s.settings.GetUser(), relation) {
+	if s.getCatalog().CanReadRows(s.settings.GetUser(), relation) {
 		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kv.IndexPrefixLength:]))
 	}
 }

@@ -2,9 +2,7 @@ package sql
 
 import (
 	"math"
-	"slices"
 
-	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
 )
 
@@ -20,7 +18,7 @@ func (p *prepared) isLockingQuery() bool {
 // meanwhile updated or deleted, as PostgreSQL does.
 func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
 	if !p.plan.HasVolatileCalls {
-		r, err := s.startPlan(p, values)
+		r, err := s.startPlan(p, p.plan.Statement, values, false)
 		if err == nil && sentCount > 0 {
 			err = r.bufferRows(s.execution.MemoryLimit)
 		}
@@ -32,7 +30,7 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCoun
 		}
 	} else if s.execution.Txn.LocksReads() && p.plan.HasRepeatableRoot() {
 		// This retry would fail again if a row changed before its fetch.
-		r, err := s.startPlan(p, values)
+		r, err := s.startPlan(p, p.plan.Statement, values, false)
 		if err == nil {
 			err = r.cursor.SkipRemainingRows()
 		}
@@ -41,19 +39,13 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCoun
 			return r, err
 		}
 	}
-	environment := s.newEnvironment(p.statement.Source)
-	environment.LocksRowsAtFetch = true
-	environment.Statistics = &plan.Statistics{
-		LocalRegion: s.execution.LocalRegion, GetTable: s.engine.config.GetTableStatistics,
-	}
-	compiled, err := plan.Compile(environment, p.statement.Node, slices.Clone(p.plan.ParameterTypes))
+	compiled, err := s.executor.CompileForFetches(p.plan)
 	if err != nil {
 		return result{}, err
 	}
 	if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
 		return result{}, err
 	}
-	s.transaction.hasSuspendedPortals = true
-	incremental := &prepared{plan: &compiledPlan{Statement: compiled}, isDescribed: p.isDescribed, literalEnv: p.literalEnv}
-	return s.startSuspendablePlan(incremental, values)
+	s.txn.HasSuspendedQueries = true
+	return s.startPlan(p, compiled, values, true)
 }

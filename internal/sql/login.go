@@ -76,10 +76,10 @@ func (e *Engine) StartLogin(ctx context.Context, parameters map[string]string) (
 
 // ReadRecentCatalog returns the committed schema or, on a node that is cut off, a stale one.
 func (e *Engine) ReadRecentCatalog(ctx context.Context) (catalog *schema.Catalog, isStale bool, err error) {
-	catalog, err = e.readCatalog(ctx, kv.StatementOptions{UnavailableTimeout: freshLoginTimeout})
+	catalog, err = e.node.ReadCatalog(ctx, kv.StatementOptions{UnavailableTimeout: freshLoginTimeout})
 	isStale = pgerror.GetCode(err) == pgerror.RegionUnavailable
 	if isStale {
-		catalog, err = e.readCatalog(ctx, kv.StatementOptions{MaxStaleness: maxLoginStaleness})
+		catalog, err = e.node.ReadCatalog(ctx, kv.StatementOptions{MaxStaleness: maxLoginStaleness})
 	}
 	return catalog, isStale, err
 }
@@ -106,7 +106,7 @@ func (e *Engine) VerifyPassword(
 	}
 	if login.isStale {
 		staleness := findLoginStaleness(login.catalog, role)
-		catalog, err := e.readCatalog(ctx,
+		catalog, err := e.node.ReadCatalog(ctx,
 			kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: freshLoginTimeout})
 		if err != nil {
 			return false, err
@@ -168,44 +168,24 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	s.identity = identity{
 		database: database, loginRole: role, address: address, startTime: time.Now(), maxConnections: maxConnections,
 	}
-	s.isLoginUnverified = l.isStale
-	s.setCatalog(l.catalog)
+	s.login.isUnverified = l.isStale
+	s.executor.SetDatabase(database.OID)
+	s.txn.Schema.SetCatalog(l.catalog)
 	if err := s.applyStartupSettings(l.parameters); err != nil {
 		return nil, err
 	}
-	s.isLimitedToRecovery = l.isForRecovery && role.Superuser
-	if l.isStale && !s.isLimitedToRecovery {
-		if err := s.verifyLogin(maxLoginStaleness); err != nil {
+	s.login.isLimitedToRecovery = l.isForRecovery && role.Superuser
+	if l.isStale && !s.login.isLimitedToRecovery {
+		if err := s.login.verifyLogin(maxLoginStaleness); err != nil {
 			return nil, err
 		}
 	}
 	rand.Read(s.cancelKey[:])
 	s.routing = s.chooseRouting()
 	l.engine.addSession(s)
-	s.locks = l.engine.locks.NewHolder(s, s.pid, database.OID)
+	s.locks.open(l.engine.locks, s.pid, database.OID)
 	s.reportSettings()
 	return s, nil
-}
-
-// verifyLogin checks a login on stale roles again, for a statement that allows staleness. It ends the
-// session if the role has since been dropped or its password changed. It returns 58R01 if this node
-// has been cut off for longer than max_login_staleness, and so cannot tell.
-func (s *Session) verifyLogin(staleness time.Duration) error {
-	staleness = min(staleness, s.settings.MaxLoginStaleness)
-	catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
-	if err != nil {
-		return err
-	}
-	s.isLoginUnverified, s.isLimitedToRecovery = staleness > 0, false
-	return s.checkLoginRole(catalog)
-}
-
-// checkLoginRole ends the session unless catalog would still accept its login.
-func (s *Session) checkLoginRole(catalog *schema.Catalog) error {
-	if findUnchangedRole(catalog, s.loginRole) == nil {
-		s.Terminate(NewPasswordError(s.loginRole.Name))
-	}
-	return s.GetTermination()
 }
 
 // applyStartupSettings applies the defaults of the database and the role, then the client's parameters.

@@ -14,7 +14,7 @@ const numberingRetryDelay = time.Second
 // AdoptOIDNumbering makes the cluster keep the result of resolve, unless it has recorded a numbering. It must
 // precede the start of the node's replicas.
 func (e *Engine) AdoptOIDNumbering(resolve schema.NumberingResolver) {
-	e.catalogs.SetDefaultOIDNumbering(resolve)
+	e.node.Catalogs.SetDefaultOIDNumbering(resolve)
 	e.background.Go(func() {
 		for e.recordOIDNumbering(resolve) != nil {
 			if ctxtime.Sleep(e.ctx, numberingRetryDelay) != nil {
@@ -27,7 +27,7 @@ func (e *Engine) AdoptOIDNumbering(resolve schema.NumberingResolver) {
 // recordOIDNumbering serves the nodes that join later.
 func (e *Engine) recordOIDNumbering(resolve schema.NumberingResolver) error {
 	var stored schema.Cache
-	return e.runSideTransaction(e.ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+	return e.node.RunSideTransaction(e.ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := stored.GetCatalog(e.ctx, txn)
 		if err != nil || catalog.GetOIDNumbering() != 0 {
 			return err

@@ -28,10 +28,10 @@ func (e *Engine) callPeers(ctx context.Context, peers []kv.NodeID, method transp
 const sequenceTransferTimeout = time.Second
 
 func (e *Engine) enableSequenceTransfers() {
-	e.sequences.CallPeers = func(ctx context.Context, request []byte) map[kv.NodeID][]byte {
+	e.node.Sequences.CallPeers = func(ctx context.Context, request []byte) map[kv.NodeID][]byte {
 		return e.callPeers(ctx, e.listPeers(), protocol.MethodTransferSequenceValue, request, sequenceTransferTimeout)
 	}
 	e.config.Transport.Handle(protocol.MethodTransferSequenceValue, func(request transport.Request) {
-		request.Reply(e.sequences.ServeTransfer(request.Payload))
+		request.Reply(e.node.Sequences.ServeTransfer(request.Payload))
 	})
 }

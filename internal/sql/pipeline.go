@@ -1,12 +1,8 @@
 package sql
 
 import (
-	"errors"
-
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/parse"
 )
 
@@ -14,20 +10,12 @@ import (
 // COMMIT or ROLLBACK is not one. A look-ahead in the extended protocol waits for the client, so there the session
 // finds that out only after a refusal, and then replays the block.
 
-// maybeExemptFromBudget is called when the kv.Txn has begun. It covers blocks that could not be replayed.
-func (s *Session) maybeExemptFromBudget() {
-	if s.transaction.phase == phaseExplicit && containsCommit(s.currentStep.laterText) {
-		s.execution.Txn.ExemptFromBudget()
+// HasSentCommit implements sqltxn.Client.
+func (c connection) HasSentCommit(mayWait bool) bool {
+	s, current := c.Session, &c.currentStep
+	if !mayWait {
+		return containsCommit(current.laterText)
 	}
-}
-
-func isOverBudget(err error) bool {
-	conflict, isConflict := errors.AsType[*kv.ConflictError](err)
-	return isConflict && conflict.Err.Code == pgerror.HotRowBudgetExceeded
-}
-
-// isCommitReceived reports whether current is a COMMIT, or the client has sent one without waiting for current.
-func (s *Session) isCommitReceived(current *step) bool {
 	if current.prepared.isCommit() {
 		return true
 	}

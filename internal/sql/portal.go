@@ -2,18 +2,15 @@ package sql
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
-
-// maxPortals bounds the named portals and cursors of one session.
-const maxPortals = 1000
 
 // Binding is a Bind message. Bind retains none of its slices.
 type Binding struct {
@@ -49,7 +46,7 @@ func (s *Session) Bind(binding *Binding) error {
 	if err := s.checkBinding(p, binding); err != nil {
 		return err
 	}
-	target := &s.unnamedPortal
+	target := &s.portals.unnamed
 	if len(binding.Portal) > 0 {
 		target = new(portal)
 	}
@@ -64,9 +61,9 @@ func (s *Session) Bind(binding *Binding) error {
 	if !slices.Equal(p.formats, binding.ResultFormats) {
 		p.formats = slices.Clone(binding.ResultFormats)
 	}
-	target.prepared, target.formats, target.savepointCount = p, p.formats, len(s.transaction.savepoints)
+	target.prepared, target.formats, target.savepointCount = p, p.formats, s.txn.CountSavepoints()
 	if len(binding.Portal) > 0 {
-		return s.addPortal(string(binding.Portal), target)
+		return s.portals.add(string(binding.Portal), target)
 	}
 	return nil
 }
@@ -92,14 +89,14 @@ func (s *Session) decodeParameter(p *prepared, t types.Type, data []byte, isBina
 	if t.Enum != nil { // The labels may have changed since p was prepared.
 		err = s.refreshCatalogFor(p)
 		if err == nil {
-			t, err = s.catalog.RefreshType(t)
+			t, err = s.getCatalog().RefreshType(t)
 		}
 		if err != nil {
 			return types.Null, err
 		}
 	}
-	if !isBinary && s.transaction.phase == phaseIdle && !s.transaction.hasStartTime {
-		s.execution.TransactionTime, s.transaction.hasStartTime = time.Now(), true // The input 'now' is now().
+	if !isBinary && s.txn.GetPhase() == sqltxn.Idle && !s.hasStartTime {
+		s.execution.TransactionTime, s.hasStartTime = time.Now(), true // The input 'now' is now().
 	}
 	if !isBinary && t.IsObjectIdentifier() {
 		if err := s.refreshCatalog(0); err != nil {
@@ -127,34 +124,14 @@ func decodeValue(env *types.Env, t types.Type, data []byte, isBinary bool) (type
 	return types.ParseText(env, t, viewString(data))
 }
 
-func (s *Session) addPortal(name string, p *portal) error {
-	if s.portals[name] != nil {
-		return pgerror.New(pgerrcode.DuplicateCursor, `cursor "%s" already exists`, name)
-	} else if len(s.portals) >= maxPortals {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may keep at most %d cursors and portals",
-			maxPortals)
-	}
-	s.portals[name] = p
-	return nil
-}
-
-func (s *Session) findPortal(name string) (*portal, error) {
-	if name == "" && s.unnamedPortal.prepared != nil {
-		return &s.unnamedPortal, nil
-	} else if p := s.portals[name]; p != nil {
-		return p, nil
-	}
-	return nil, pgerror.New(pgerrcode.InvalidCursorName, `cursor "%s" does not exist`, name)
-}
-
 // DescribePortal returns the result columns of the portal name, with their formats.
 func (s *Session) DescribePortal(name string) (Description, error) {
-	p, err := s.findPortal(name)
+	p, err := s.portals.find(name)
 	if err != nil {
 		return Description{}, err
 	}
 	p.prepared.descriptionCount++
-	p.descriptionStart = s.getWrittenOffset()
+	p.descriptionStart = getWrittenOffset(s.client)
 	description, err := s.describeResult(p.prepared)
 	description.Formats = p.formats
 	return description, err
@@ -163,12 +140,12 @@ func (s *Session) DescribePortal(name string) (Description, error) {
 // Execute runs the portal name, and suspends it after maxRows rows if that is positive. isLast
 // promises that the next message is Sync.
 func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
-	p, err := s.findPortal(name)
+	p, err := s.portals.find(name)
 	if err != nil {
 		return err
 	}
 	// As in PostgreSQL, such a statement commits at once if it is the first of a pipeline.
-	isLast = isLast || s.transaction.phase == phaseIdle && p.prepared.statement.needsOwnTransaction()
+	isLast = isLast || s.txn.GetPhase() == sqltxn.Idle && p.prepared.statement.needsOwnTransaction()
 	execution := step{prepared: p.prepared, parameters: p.parameters, formats: p.formats, portal: p,
 		maxRows: maxRows, isResumed: p.hasRun, isLast: isLast}
 	p.hasRun = true
@@ -176,29 +153,7 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 }
 
 // ClosePortal drops the portal name, if it exists.
-func (s *Session) ClosePortal(name string) {
-	if name == "" {
-		s.unnamedPortal.close()
-	} else if p := s.portals[name]; p != nil {
-		p.close()
-		delete(s.portals, name)
-	}
-}
-
-// closePortals drops the portals that match.
-func (s *Session) closePortals(matches func(*portal) bool) {
-	if matches(&s.unnamedPortal) {
-		s.unnamedPortal.close()
-	}
-	if len(s.portals) == 0 {
-		return
-	}
-	for name, p := range s.portals {
-		if matches(p) {
-			s.ClosePortal(name)
-		}
-	}
-}
+func (s *Session) ClosePortal(name string) { s.portals.closeNamed(name) }
 
 func (p *portal) close() {
 	p.result.close()
@@ -206,17 +161,10 @@ func (p *portal) close() {
 	*p = portal{parameters: p.parameters[:0]}
 }
 
-// hasStalePortals reports whether a bounded-stale portal has rows left to compute.
-func (s *Session) hasStalePortals() bool {
-	return s.transaction.hasSuspendedPortals && slices.ContainsFunc(s.listPortals(), func(p *portal) bool {
-		return p.result.cursor != nil && p.result.options.MaxStaleness > 0
-	})
-}
-
 // holdCursors computes the rows of the WITH HOLD cursors before the commit, which fails if any of them does.
 func (s *Session) holdCursors() error {
-	for _, p := range s.portals {
-		if !p.isHoldable || p.result.cursor == nil && p.result.deferredOutputs == nil && !isRowError(p.result.err) {
+	for _, p := range s.portals.named {
+		if !p.isHoldable || p.result.cursor == nil && p.result.deferredOutputs == nil && !sqltxn.IsRowError(p.result.err) {
 			continue
 		}
 		suspend := s.resumeResult(&p.result)
@@ -224,14 +172,10 @@ func (s *Session) holdCursors() error {
 		err := s.bufferAllRows(&p.result)
 		suspend()
 		if err != nil {
-			return convertRestart(err)
+			return sqltxn.ConvertRestart(err)
 		}
 	}
 	return nil
-}
-
-func (s *Session) listPortals() []*portal {
-	return append(slices.Collect(maps.Values(s.portals)), &s.unnamedPortal)
 }
 
 // needsSnapshot reports whether p is a query of tables that has been bound but not started.
@@ -246,56 +190,52 @@ func (p *portal) needsSnapshot() bool {
 // PostgreSQL is that of the Bind. Execute usually follows at once, so this is put off until the
 // difference could be observed: before a write, and before the client learns that the Bind has completed.
 func (s *Session) StartBoundPortals() error {
-	if !s.hasBoundPortals() || s.transaction.phase == phaseFailed {
+	if !s.portals.hasUnstartedQuery() || s.txn.GetPhase() == sqltxn.Failed {
 		return nil
 	}
 	if err := s.markActive(s.activity.query); err != nil {
 		return err
 	}
 	defer s.stopTimer()
-	if s.transaction.phase == phaseIdle {
+	if s.txn.GetPhase() == sqltxn.Idle {
 		s.startTransaction()
 	}
 	return s.startBoundPortals()
 }
 
-func (s *Session) hasBoundPortals() bool {
-	if len(s.portals) == 0 {
-		return s.unnamedPortal.needsSnapshot()
-	}
-	return slices.ContainsFunc(s.listPortals(), (*portal).needsSnapshot)
+// mustStartPortalsBeforeWrite is false for a single statement, whose commit drops them.
+func (s *Session) mustStartPortalsBeforeWrite() bool {
+	return !s.txn.Request.IsSingleStatement && s.portals.hasUnstartedQuery()
 }
 
-func (s *Session) startBoundPortals() error {
+func (s *Session) startBoundPortals() (err error) {
 	s.replay.reset(true) // A replay would not compute their rows again.
-	for _, p := range s.listPortals() {
+	for _, p := range s.portals.list() {
 		if !p.needsSnapshot() {
 			continue
 		}
 		p.hasRun = true
-		sequences := s.sequences.takeMark()
-		var st step
-		err := repeatOnRestart(func() error {
-			s.sequences.rewind(sequences)
-			return s.startPortal(&st, p)
-		})
+		s.txn.BeginAttempts()
+		for retry := sqltxn.RestartStatement; retry != sqltxn.NoRetry; {
+			retry, err = s.txn.PrepareRetry(s.startPortal(p), sqltxn.RestartStatement)
+		}
 		if err != nil {
 			p.result.close()
 			p.result = result{err: err}
 			return err
 		}
-		s.sequences.markRestart()
 	}
+	s.txn.BeginAttempts() // A restart of the running statement keeps the calls that the portals have made.
 	return nil
 }
 
-func (s *Session) startPortal(st *step, p *portal) error {
+func (s *Session) startPortal(p *portal) error {
 	p.result.close()
-	values, err := s.openPlan(st, p.prepared, p.parameters)
+	values, err := s.openPlan(p.prepared, p.parameters)
 	if err != nil {
 		return err
 	}
-	if p.result, err = s.startSuspendablePlan(p.prepared, values); err != nil {
+	if p.result, err = s.startPlan(p.prepared, p.prepared.plan.Statement, values, true); err != nil {
 		return err
 	}
 	if p.prepared.plan.HasSideEffects {

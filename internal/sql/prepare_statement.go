@@ -7,8 +7,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
@@ -20,10 +20,12 @@ func prepareInner(outer *prepared, query *pg_query.Node) (*prepared, error) {
 		return nil, pgerror.Unsupported("MERGE or SELECT INTO within another statement")
 	}
 	source := outer.statement
-	return &prepared{text: outer.text, statement: &statement{
-		Statement:    parse.Statement{Node: query, Source: source.Source, MaxStaleness: source.MaxStaleness},
-		maxStaleness: source.maxStaleness, tokenCount: source.tokenCount, statistics: source.statistics, isInner: true,
-	}}, nil
+	inner := &statement{tokenCount: source.tokenCount, statistics: source.statistics}
+	inner.Statement = executor.Statement{
+		Statement:      parse.Statement{Node: query, Source: source.Source, MaxStaleness: source.MaxStaleness},
+		StalenessBound: source.StalenessBound, IsInner: true, History: source.History,
+	}
+	return &prepared{text: outer.text, statement: inner}, nil
 }
 
 func (s *Session) runPrepare(st *step, node *pg_query.PrepareStmt) (completion, error) {
@@ -35,16 +37,16 @@ func (s *Session) runPrepare(st *step, node *pg_query.PrepareStmt) (completion, 
 		return completion{}, err
 	}
 	for _, typeName := range node.Argtypes {
-		parameterType, err := plan.ResolveType(&s.resolver, typeName.GetTypeName())
+		parameterType, err := plan.ResolveType(&s.txn.Schema.Resolver, typeName.GetTypeName())
 		if err == nil {
-			err = plan.CheckTypeNamespaces(&s.resolver, typeName)
+			err = plan.CheckTypeNamespaces(&s.txn.Schema.Resolver, typeName)
 		}
 		if err != nil {
 			return completion{}, err
 		}
 		p.declaredTypes = append(p.declaredTypes, parameterType.Base())
 	}
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	return newCompletion("PREPARE"), s.addPrepared(node.Name, p)
 }
 
@@ -75,9 +77,7 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 			`wrong number of parameters for prepared statement "%s": expected %d, got %d`,
 			node.Name, len(p.parameterTypes), len(node.Params))
 	}
-	writes := p.predictWrites()
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes}, writes,
-		s.getStaleness(p.statement, writes)); err != nil {
+	if err := s.beginStatementFor(p.statement, p.getQuery().PredictEffects()); err != nil {
 		return completion{}, err
 	}
 	values, err := s.evaluateArguments(node.Params, p.parameterTypes, st.prepared.statement.Source)
@@ -90,12 +90,12 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 func (s *Session) evaluateArguments(
 	arguments []*pg_query.Node, parameterTypes []types.Type, source string,
 ) (values []types.Value, err error) {
-	scope, expressions := plan.NewScope(s.newEnvironment(source)), make([]exec.Expr, len(arguments))
+	scope, expressions := plan.NewScope(s.executor.NewEnvironment(source)), make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
-		if err := plan.CheckTypeNamespaces(&s.resolver, argument); err != nil {
+		if err := plan.CheckTypeNamespaces(&s.txn.Schema.Resolver, argument); err != nil {
 			return nil, err
 		}
-		t, _ := s.catalog.GetType(parameterTypes[i].OID) // An enum may have changed.
+		t, _ := s.getCatalog().GetType(parameterTypes[i].OID) // An enum may have changed.
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (s *Session) evaluateArguments(
 			return nil, pgerror.New(pgerrcode.FeatureNotSupported, "cannot use subquery in EXECUTE parameter")
 		}
 	}
-	state, values := scope.NewState(&s.execution), make([]types.Value, len(arguments))
+	state, values := scope.NewState(s.execution), make([]types.Value, len(arguments))
 	for i, expression := range expressions {
 		if values[i], err = expression.Eval(state); err != nil {
 			return nil, err
@@ -116,7 +116,7 @@ func (s *Session) evaluateArguments(
 }
 
 func (s *Session) runDeallocate(st *step, node *pg_query.DeallocateStmt) (completion, error) {
-	st.isIrreversible = true
+	s.txn.Request.IsIrreversible = true
 	if node.Isall {
 		s.deallocateAll()
 		return newCompletion("DEALLOCATE ALL"), nil

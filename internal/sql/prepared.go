@@ -12,8 +12,10 @@ import (
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
@@ -38,7 +40,7 @@ type prepared struct {
 	// declaredTypes are the parameter types with which plans are compiled.
 	declaredTypes []types.Type
 	// plan is the latest plan, or nil.
-	plan *compiledPlan
+	plan *executor.Plan
 	// byteCount is the statement's part of Session.preparedBytes.
 	byteCount int
 
@@ -49,7 +51,7 @@ type prepared struct {
 	returnsRows    bool
 	// descriptionCount is the number of Describe messages for the statement and its portals.
 	descriptionCount int
-	// literalEnv gives the literals their values: see Session.getLiteralEnv.
+	// literalEnv gives the literals their values: see executor.Query.
 	literalEnv types.Env
 	// formats are the result formats of the latest Bind. They are immutable.
 	formats Formats
@@ -163,13 +165,13 @@ func (s *Session) Prepare(name, source string, parameterOIDs []uint32) error {
 	}
 	p := &prepared{text: text, prefix: source[:start], declaredTypes: make([]types.Type, len(parameterOIDs))}
 	for i, oid := range parameterOIDs {
-		if _, exists := s.catalog.GetType(oid); !exists && oid >= schema.FirstUserOID {
+		if _, exists := s.getCatalog().GetType(oid); !exists && oid >= schema.FirstUserOID {
 			if err := s.refreshCatalog(0); err != nil {
 				return err
 			}
 		}
 		var exists bool
-		p.declaredTypes[i], exists = s.catalog.GetType(cmp.Or(oid, types.Unknown.OID))
+		p.declaredTypes[i], exists = s.getCatalog().GetType(cmp.Or(oid, types.Unknown.OID))
 		if !exists {
 			return pgerror.Unsupported("the type with OID %d of parameter $%d", oid, i+1)
 		}
@@ -226,7 +228,7 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 	if err := s.resolveTypes(p); err != nil {
 		return err
 	}
-	s.recordStatementChange(name)
+	s.replay.recordStatementChange(name, nil)
 	s.statements[name] = p
 	s.preparedBytes += p.byteCount
 	return nil
@@ -252,7 +254,7 @@ func (s *Session) refreshCatalogFor(p *prepared) error {
 	if p.statement == nil {
 		return nil
 	}
-	return s.refreshCatalog(s.getStaleness(p.statement, p.predictWrites()))
+	return s.refreshCatalog(s.executor.GetStaleness(&p.statement.Statement, p.getQuery().PredictEffects()))
 }
 
 func (s *Session) describePlanned(p *prepared) error {
@@ -264,7 +266,7 @@ func (s *Session) describePlanned(p *prepared) error {
 	}
 	p.isDescribed, p.columns, p.returnsRows, p.parameterTypes = true, p.plan.Columns, p.plan.ReturnsRows, nil
 	p.literalEnv = s.execution.Env
-	if s.transaction.phase == phaseIdle {
+	if s.txn.GetPhase() == sqltxn.Idle {
 		p.literalEnv.TransactionTime = time.Time{} // The transaction of a Parse message begins with its Execute.
 	}
 	if p.literals == nil {
@@ -318,7 +320,7 @@ func (s *Session) DescribeStatement(name string) (Description, error) {
 // CloseStatement drops the prepared statement name, if it exists.
 func (s *Session) CloseStatement(name string) {
 	if p := s.statements[name]; p != nil {
-		s.recordStatementChange(name)
+		s.replay.recordStatementChange(name, p)
 		s.preparedBytes -= p.byteCount
 		delete(s.statements, name)
 	}

@@ -2,24 +2,13 @@ package sql
 
 import (
 	"bytes"
-	"errors"
-	"maps"
 	"slices"
-	"time"
 
-	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/memory"
-	"regionsql/internal/base/pgerror"
-	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
 )
 
 const (
-	// maxReplays bounds the server-side retries of one step's transaction.
-	maxReplays = 50
-	// The first immediateReplays retries do not wait. Each later one waits replayDelayStep longer.
-	immediateReplays = 2
-	replayDelayStep  = 2 * time.Millisecond
 	// maxReplayBytes bounds the input of the recorded steps. The flush of their output bounds their number.
 	maxReplayBytes = maxRewindBytes
 	// recordedStepBytes is the memory of a recorded step without its input.
@@ -31,14 +20,9 @@ const (
 // replayLog holds the steps of a transaction from the first one that used data, for as long as the
 // client has seen none of their output. After a conflict they run again in a new kv.Txn.
 type replayLog struct {
+	client Client
 	// isBroken is set once the transaction can no longer be replayed.
 	isBroken bool
-	// The state of the transaction before the first step.
-	phase      phase
-	state      restorableState
-	savepoints []savepoint
-	sequences  sequenceMark
-	lockCount  int
 
 	steps      []step
 	parameters []types.Value
@@ -49,8 +33,8 @@ type replayLog struct {
 	statementChanges []statementChange
 	// repeatedCount is the number of steps that the latest retry has completed.
 	repeatedCount int
-	// unreportedRetryCount counts the retries between steps. The statistics of the next step include them.
-	unreportedRetryCount int64
+	// separators is set during a replay. Element i has the messages after the output of steps[i], such as BindComplete.
+	separators [][]byte
 }
 
 // statementChange follows stepCount steps. previous is nil if it has created the prepared statement name.
@@ -81,31 +65,39 @@ func (l *replayLog) recordFlush() {
 	}
 }
 
-// startRecording is called before st runs.
-func (s *Session) startRecording(st *step) {
-	l, t := &s.replay, &s.transaction
-	if s.proxy == nil && (s.execution.Txn == nil || l.isBroken) {
-		s.sequences.forgetCalls()
+// CanReplay implements sqltxn.Client: the client has been sent no result of the recorded steps.
+func (l *replayLog) CanReplay() bool {
+	return !l.isBroken && (len(l.steps) == 0 || isUnflushed(l.client, l.steps[0].start))
+}
+
+// retractSteps removes the output of all steps, up to that of failed, which follows the recorded ones.
+func (l *replayLog) retractSteps(failed *step) {
+	start := failed.start
+	if len(l.steps) > 0 {
+		start = l.steps[0].start
 	}
-	if s.execution.Txn == nil {
-		l.reset(false)
-		l.sequences, l.lockCount = s.sequences.takeMark(), s.locks.CountTransactionLocks()
-		l.phase, l.state, l.savepoints = t.phase, s.getRestorableState(), slices.Clip(t.savepoints)
+	output := l.client.Retract(start)
+	if l.repeatedCount = 0; l.separators != nil {
+		return
 	}
-	if st.isResumed {
-		st.isIrreversible = true
+	output, l.separators = bytes.Clone(output), make([][]byte, len(l.steps))
+	for i, end := len(l.steps)-1, failed.start; i >= 0; i, end = i-1, l.steps[i].start {
+		l.separators[i] = output[l.steps[i].end-start : end-start]
 	}
 }
 
-// isReplayFlushed reports whether the client has been sent a result of the recorded steps.
-func (s *Session) isReplayFlushed() bool {
-	return len(s.replay.steps) > 0 && !s.isUnflushed(s.replay.steps[0].start)
+// finishRepeatedStep follows the success of the next recorded step in a replay.
+func (l *replayLog) finishRepeatedStep() {
+	// The output may have another length now, and a later step may need another replay.
+	l.steps[l.repeatedCount].end = getWrittenOffset(l.client)
+	l.client.Restore(l.separators[l.repeatedCount])
+	l.repeatedCount++
 }
 
-// recordStep is called after st succeeded.
-func (s *Session) recordStep(st *step) {
-	l := &s.replay
-	if s.execution.Txn == nil || l.isBroken {
+// addStep is called after st succeeded in a transaction that goes on. isScratch is set if the next statement reuses
+// st.prepared.
+func (l *replayLog) addStep(st *step, isIrreversible, isScratch bool) {
+	if l.isBroken {
 		return
 	}
 	byteCount := len(st.prepared.text)
@@ -117,17 +109,17 @@ func (s *Session) recordStep(st *step) {
 	}
 	l.byteCount += byteCount
 	canSuspend := st.maxRows > 0 && (st.prepared.returnsRows || st.prepared.statement.isDescribedUtility())
-	isRepeatable := !st.isIrreversible && !canSuspend
-	if st.isLast || !isRepeatable || s.isReplayFlushed() || l.byteCount > maxReplayBytes ||
+	isRepeatable := !isIrreversible && !canSuspend
+	if st.isLast || !isRepeatable || !l.CanReplay() || l.byteCount > maxReplayBytes ||
 		l.meter.Add(byteCount+recordedStepBytes) != nil {
 		l.reset(true)
 		return
 	}
 	recorded := *st
-	recorded.end, recorded.portal, recorded.maxRows = s.getWrittenOffset(), nil, 0
+	recorded.end, recorded.portal, recorded.maxRows = getWrittenOffset(l.client), nil, 0
 	l.parameters = append(l.parameters, st.parameters...)
 	recorded.parameters = l.parameters[len(l.parameters)-len(st.parameters):]
-	if st.prepared == &s.simpleStatement {
+	if isScratch {
 		saved := *st.prepared
 		saved.literals, saved.declaredTypes = slices.Clone(saved.literals), slices.Clone(saved.declaredTypes)
 		recorded.prepared = &saved
@@ -135,132 +127,17 @@ func (s *Session) recordStep(st *step) {
 	l.steps = append(l.steps, recorded)
 }
 
-// replaySteps retries the transaction after failed ended in conflict, if the client has seen none of
-// its results. The messages between the outputs of the steps, such as BindComplete, are kept.
-func (s *Session) replaySteps(failed *step, conflict error) error {
-	l := &s.replay
-	if !s.canReplay(failed, conflict) {
-		return conflict
-	}
-	start := failed.start
-	if len(l.steps) > 0 {
-		start = l.steps[0].start
-	}
-	if !s.isUnflushed(start) {
-		return conflict
-	}
-	// separators[i] follows the output of l.steps[i].
-	output, separators := bytes.Clone(s.client.Retract(start)), make([][]byte, len(l.steps))
-	for i, end := len(l.steps)-1, failed.start; i >= 0; i, end = i-1, l.steps[i].start {
-		separators[i] = output[l.steps[i].end-start : end-start]
-	}
-	defer s.locks.ReleaseRetainedLocks()
-	err := conflict
-	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnflushed(start); attempt++ {
-		s.client.Retract(start)
-		s.discardTxn()
-		s.transaction.phase, s.transaction.savepoints = l.phase, l.savepoints
-		s.transaction.isSentAtOnce = s.transaction.isSentAtOnce || isOverBudget(err)
-		s.locks.ReleaseTableUsesAfter(l.lockCount) // A LOCK TABLE that waits for those may have caused err.
-		s.restoreState(l.state)
-		s.sequences.rewind(l.sequences)
-		s.work.retryCount++
-		l.repeatedCount = 0
-		err = ctxtime.Sleep(s.execution.Ctx, time.Duration(attempt+1-immediateReplays)*replayDelayStep)
-		if err == nil {
-			err = s.attemptSteps(separators, failed)
-		}
-	}
-	s.undoSkippedStatementChanges()
-	return err
-}
-
 // recordStatementChange is called before the prepared statement name is created or closed.
-func (s *Session) recordStatementChange(name string) {
-	l := &s.replay
+func (l *replayLog) recordStatementChange(name string, previous *prepared) {
 	if len(l.steps) == 0 {
 		return
 	}
-	previous := s.statements[name]
 	l.statementChanges = append(l.statementChanges, statementChange{len(l.steps), name, previous})
-	// recordStep has counted the statement of the last step, which a pipeline of unnamed statements closes.
+	// addStep has counted the statement of the last step, which a pipeline of unnamed statements closes.
 	if previous != nil && previous != l.steps[len(l.steps)-1].prepared {
 		l.byteCount += previous.byteCount + recordedStepBytes
 	}
 	if l.byteCount > maxReplayBytes {
 		l.reset(true)
 	}
-}
-
-// undoSkippedStatementChanges follows a retry. If that has failed at an earlier step than the first attempt, the
-// client takes the messages after that step for skipped.
-func (s *Session) undoSkippedStatementChanges() {
-	l := &s.replay
-	if l.repeatedCount == len(l.steps) {
-		return
-	}
-	changes := l.statementChanges
-	l.reset(true)
-	for _, change := range slices.Backward(changes) {
-		if change.stepCount <= l.repeatedCount {
-			return
-		}
-		s.CloseStatement(change.name)
-		if change.previous != nil {
-			s.statements[change.name] = change.previous
-			s.preparedBytes += change.previous.byteCount
-		}
-	}
-}
-
-// replayBeforeMessage retries the transaction after conflict ended readSchema, which a Parse or Bind needs.
-func (s *Session) replayBeforeMessage(readSchema func() error, conflict error) error {
-	if err := s.markActive(s.activity.query); err != nil {
-		return err
-	}
-	defer s.stopTimer()
-	st := &s.currentStep
-	*st = step{readSchema: readSchema, isRunning: true, start: s.getWrittenOffset()}
-	defer func() { *st = step{} }()
-	s.work.retryCount = 0
-	err := s.replaySteps(st, conflict)
-	s.replay.unreportedRetryCount += s.work.retryCount
-	return s.describeConflict(err)
-}
-
-func (s *Session) canReplay(failed *step, err error) bool {
-	switch {
-	case s.replay.isBroken || failed.isIrreversible:
-		return false
-	case isOverBudget(err):
-		return s.isCommitReceived(failed)
-	}
-	return pgerror.IsRetryable(err) && !errors.Is(err, sessionlock.ErrDeadlock)
-}
-
-func (s *Session) attemptSteps(separators [][]byte, last *step) error {
-	if err := s.attemptRecordedSteps(separators); err != nil {
-		return err
-	}
-	return s.attemptStep(last)
-}
-
-// attemptRecordedSteps hides the transaction's portals from the steps, whose first run has already had its
-// effect on them. Otherwise a ROLLBACK TO would close those bound since, and clear the failed step's parameters.
-func (s *Session) attemptRecordedSteps(separators [][]byte) error {
-	unnamed, named := s.unnamedPortal, s.portals
-	defer func() { s.unnamedPortal, s.portals = unnamed, named }()
-	s.unnamedPortal, s.portals = portal{}, maps.Clone(named)
-	maps.DeleteFunc(s.portals, func(_ string, p *portal) bool { return !p.isHeld })
-	for i, separator := range separators {
-		recorded := &s.replay.steps[i]
-		if err := s.attemptStep(recorded); err != nil {
-			return err
-		}
-		// The output may have another length now, and a later step may need another replay.
-		recorded.end = s.getWrittenOffset()
-		s.client.Restore(separator)
-		s.replay.repeatedCount++
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
@@ -123,12 +124,34 @@ func (s *Session) bufferAllRows(r *result) error {
 	return r.err
 }
 
-// isRowError reports whether err arose from evaluating one row. A portal that reads ahead keeps such an
-// error until the client fetches that row, as the client may never do so.
-func isRowError(err error) bool {
-	code := pgerror.GetCode(err)
-	return pgerrcode.IsDataException(code) || pgerrcode.IsCardinalityViolation(code) ||
-		pgerrcode.IsSyntaxErrororAccessRuleViolation(code) || pgerrcode.IsFeatureNotSupported(code)
+// runPlanInPortal runs p for an Execute message with a row limit, at which it is suspended.
+func (s *Session) runPlanInPortal(
+	st *step, p *prepared, values []types.Value, remoteReads exec.RemoteReadObserver,
+) (outcome completion, err error) {
+	s.execution.RemoteReads = remoteReads
+	defer func() { s.execution.RemoteReads = nil }()
+	var r result
+	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
+	if isFinal := st.isLast && s.txn.GetPhase() == sqltxn.Implicit; isFinal {
+		r, err = s.startPlan(p, p.plan.Statement, values, p.plan.HasAdvisoryCalls())
+	} else {
+		r, err = s.startPortalResult(p, values, st.maxRows)
+	}
+	if err == nil {
+		outcome, err = s.deliverResult(&r, st)
+	}
+	r.close()
+	return outcome, err
+}
+
+// startPlan starts compiled, a plan of p. With maySuspend, other statements may run between its rows.
+func (s *Session) startPlan(p *prepared, compiled *exec.Statement, values []types.Value, maySuspend bool) (result, error) {
+	s.execution.MaySuspend = maySuspend
+	cursor, err := s.executor.Start(p.getQuery().LiteralEnv, compiled, values)
+	s.execution.MaySuspend = false
+	return result{
+		command: compiled.Command, columns: compiled.Columns, cursor: cursor, options: s.txn.GetStatementOptions(),
+	}, err
 }
 
 // startPortalResult starts p for a portal or cursor, of which the caller sends the first sentCount rows at once.
@@ -147,7 +170,7 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 }
 
 func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
-	r, err := s.startSuspendablePlan(p, values)
+	r, err := s.startPlan(p, p.plan.Statement, values, true)
 	switch {
 	case err != nil:
 	case p.plan.Writes, sentCount > 0 && p.plan.HasLastingCalls() && exec.IsSingleRow(p.plan.Root):
@@ -158,11 +181,12 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 	return r, err
 }
 
-// suspendResult prepares r, the result of the query p, to be read during later statements.
+// suspendResult prepares r, the result of the query p, to be read during later statements. It keeps the error of a
+// row until the client fetches that row, as the client may never do so.
 func (s *Session) suspendResult(r *result, p *prepared) error {
 	if !p.plan.HasLastingCalls() {
 		r.deferredOutputs = r.cursor.DeferOutputs()
-		if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
+		if err := r.bufferRows(prefetchBytes); err != nil && !sqltxn.IsRowError(err) {
 			return err
 		}
 	}
@@ -176,14 +200,14 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 	} else if s.execution.Txn.LocksReads() && !p.plan.HasLastingCalls() {
 		// The reads of a view take no locks, which this retry needs for its progress.
 		err := r.bufferRows(s.execution.MemoryLimit)
-		if isRowError(err) {
+		if sqltxn.IsRowError(err) {
 			return nil
 		} else if err != nil || r.cursor == nil {
 			return err
 		}
 		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
-	s.transaction.hasSuspendedPortals = true
+	s.txn.HasSuspendedQueries = true
 	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls() {
 		return nil // The query reads no table, and so needs no clock wait.
 	}
@@ -192,14 +216,14 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 
 // keepReadView ends the statement that has started r. The other rows will not reflect later writes or commits.
 func (s *Session) keepReadView(r *result) {
-	if r.cursor != nil && s.transaction.hasSuspendedPortals {
-		r.view, r.catalog = s.execution.Txn.OpenReadView(), s.catalog
+	if r.cursor != nil && s.txn.HasSuspendedQueries {
+		r.view, r.catalog = s.execution.Txn.OpenReadView(), s.getCatalog()
 	}
 }
 
 // refreshPortalCatalog follows a schema change or its rollback, since resumeResult reads no catalog for the functions.
 func (s *Session) refreshPortalCatalog() error {
-	if !s.transaction.hasSuspendedPortals {
+	if !s.txn.HasSuspendedQueries {
 		return nil
 	}
 	return s.refreshCatalog(0)
@@ -216,7 +240,7 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 	if options.MaxStaleness > 0 {
 		options.MaxStaleness = unboundedStaleness // The bound applied at the start of the query.
 	}
-	s.execution.Txn.BeginStatement(options)
+	s.txn.ContinueStatement(options)
 	s.execution.ReadView, s.execution.ViewCatalog = view, r.catalog
 	view.SetActive(true)
 	return func() {
@@ -225,46 +249,9 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 	}
 }
 
-// sendRows writes the rows of r, at most maxRows of them if that is positive.
-func (s *Session) sendRows(r *result, st *step, maxRows int64) (rowCount int64, err error) {
-	r.setFetchCount(maxRows)
-	for maxRows == 0 || rowCount < maxRows {
-		row, ok, err := r.readRow()
-		if !ok {
-			return rowCount, err
-		}
-		rowCount++
-		if st.copyOut != nil {
-			s.client.WriteCopyData(st.copyOut.encodeRow(&s.execution.Env, r.columns, row))
-		} else {
-			s.client.WriteRow(&s.execution.Env, r.columns, st.formats, row)
-		}
-		if flushed, written := s.client.GetOffsets(); written-flushed >= FlushThresholdBytes {
-			if err := s.flushPartialResult(r); err != nil {
-				return rowCount, err
-			}
-		}
-	}
-	return rowCount, nil
-}
-
-func (s *Session) flushPartialResult(r *result) error {
-	// EXPLAIN ANALYZE commits before its output. A proxy's flush would then make the gateway run it again.
-	isCommitted := s.execution.Txn == nil
-	if isCommitted && s.proxy != nil {
-		return nil
-	}
-	if r.cursor != nil && !isCommitted {
-		if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
-			return err
-		}
-	}
-	return s.client.Flush()
-}
-
 // deliverResult sends r as the response to st. At st's row limit it leaves r in st's portal.
 func (s *Session) deliverResult(r *result, st *step) (completion, error) {
-	rowCount, err := s.sendRows(r, st, st.maxRows)
+	rowCount, err := s.output.sendRows(r, st, st.maxRows)
 	if err == nil && st.maxRows > 0 && rowCount == st.maxRows {
 		if !st.isResumed {
 			s.keepReadView(r)
@@ -275,10 +262,16 @@ func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 	switch r.command {
 	case "INSERT", "UPDATE", "DELETE":
 		rowCount = r.rowCount
-	case "SHOW", "EXPLAIN":
-		rowCount = NoRowCount
 	}
-	return completion{command: r.command, rowCount: rowCount}, err
+	return completion{command: r.command, rowCount: getTagCount(r.command, rowCount)}, err
+}
+
+// getTagCount returns the count in the command tag of a statement with rowCount rows.
+func getTagCount(command string, rowCount int64) int64 {
+	if command == "SHOW" || command == "EXPLAIN" {
+		return NoRowCount
+	}
+	return rowCount
 }
 
 // resumePortal continues a portal that has already run.

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
@@ -22,60 +23,19 @@ func getScope(isLocal bool) settings.Scope {
 	return settings.ScopeSession
 }
 
-// applySettings copies the settings that statements read to where they read them.
-func (s *Session) applySettings(current *settings.Values) {
-	s.execution.Location, s.execution.FloatDigitsDropped = current.Location, current.FloatDigitsDropped
-	s.execution.HasISOIntervals, s.execution.IsDayFirst = current.HasISOIntervals, current.IsDayFirst
-	s.execution.ConstraintModes, s.execution.MemoryLimit = current.ConstraintModes, current.MemoryLimit
-	s.resolver.User, s.resolver.SearchPath = cmp.Or(s.settings.ActingUser, current.GetUser()), current.SearchPath
-	s.execution.SettingsVersion++
-}
-
-// setActingUser implements exec.Context.SetActingUser.
-func (s *Session) setActingUser(user schema.OID) {
-	s.settings.ActingUser = user
-	if s.resolver.User != s.settings.GetUser() {
-		s.resolver.User = s.settings.GetUser()
-		s.execution.SettingsVersion++
-	}
-}
-
 func (s *Session) getAuthority() settings.Authority {
-	return settings.Authority{Catalog: s.catalog, LoginRole: s.loginRole.OID}
+	return settings.Authority{Catalog: s.getCatalog(), LoginRole: s.loginRole.OID}
 }
 
-// GetSetting implements builtin.Session.
-func (s *Session) GetSetting(name string) (string, error) {
-	name = strings.ToLower(name)
-	describesGateway := name == "last_read_timestamp" || name == "max_connections" || name == "in_hot_standby"
-	if s.proxy != nil && describesGateway {
-		return "", errNotForwardable
-	}
-	return s.formatSetting(s.settings.Values, name)
-}
-
-func (s *Session) formatSetting(values *settings.Values, name string) (string, error) {
+// GetConnectionSetting implements executor.Connection.
+func (c connection) GetConnectionSetting(name string) (string, error) {
 	switch name {
 	case "in_hot_standby":
-		return settings.FormatBoolean(s.routing == routedToFollower), nil
-	case "is_superuser":
-		return settings.FormatBoolean(s.catalog.IsSuperuser(values.GetUser())), nil
+		return settings.FormatBoolean(c.routing == routedToFollower), nil
 	case "last_read_timestamp":
-		return s.formatLastReadTimestamp(), nil
-	case "max_connections":
-		return strconv.Itoa(s.maxConnections), nil
-	case "regions":
-		return strings.Join(schema.ListRegionNames(s.execution.Regions), ", "), nil
-	case "regionsql_version":
-		return s.engine.config.Version, nil
-	case "session_authorization":
-		return s.getRoleName(values.SessionRole), nil
-	case "transaction_deferrable":
-		return settings.FormatBoolean(s.transaction.isDeferrable), nil
-	case "transaction_read_only":
-		return settings.FormatBoolean(s.transaction.isReadOnly), nil
+		return c.formatLastReadTimestamp(), nil
 	}
-	return values.FindText(name)
+	return strconv.Itoa(c.maxConnections), nil
 }
 
 func (s *Session) formatLastReadTimestamp() string {
@@ -95,8 +55,8 @@ func (s *Session) reportSettings() {
 			continue
 		}
 		name := strings.ToLower(definition.Name)
-		value, _ := s.formatSetting(s.settings.Values, name)
-		previous, _ := s.formatSetting(cmp.Or(s.reportedSettings, s.settings.Values), name)
+		value, _ := s.executor.FormatSetting(s.settings.Values, name)
+		previous, _ := s.executor.FormatSetting(cmp.Or(s.reportedSettings, s.settings.Values), name)
 		if s.reportedSettings == nil || previous != value {
 			s.client.WriteParameterStatus(definition.Name, value)
 		}
@@ -104,20 +64,14 @@ func (s *Session) reportSettings() {
 	s.reportedSettings = s.settings.Values
 }
 
-// SetSetting implements builtin.Session.
-func (s *Session) SetSetting(name, value string, isLocal bool) error {
-	if s.proxy != nil {
-		return errNotForwardable
-	}
-	return s.changeSetting(name, value, getScope(isLocal))
+// SetSetting implements executor.Connection.
+func (c connection) SetSetting(name, value string, isLocal bool) error {
+	return c.changeSetting(name, value, getScope(isLocal))
 }
 
-// ResetSetting implements builtin.Session.
-func (s *Session) ResetSetting(name string, isLocal bool) error {
-	if s.proxy != nil {
-		return errNotForwardable
-	}
-	return s.resetSetting(strings.ToLower(name), getScope(isLocal))
+// ResetSetting implements executor.Connection.
+func (c connection) ResetSetting(name string, isLocal bool) error {
+	return c.resetSetting(strings.ToLower(name), getScope(isLocal))
 }
 
 // changeSetting also handles the two settings that are modes of the transaction.
@@ -126,9 +80,9 @@ func (s *Session) changeSetting(name, value string, scope settings.Scope) error 
 	name = strings.ToLower(name)
 	switch name {
 	case "transaction_read_only":
-		setMode = s.setReadOnly
+		setMode = s.txn.SetReadOnly
 	case "transaction_deferrable":
-		setMode = s.setDeferrable
+		setMode = s.txn.SetDeferrable
 	default:
 		return s.settings.Set(s.getAuthority(), name, value, scope)
 	}
@@ -165,8 +119,8 @@ func (s *Session) applyTransactionModes(modes []*pg_query.Node, prefix string, s
 
 func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, error) {
 	name, scope := strings.ToLower(node.Name), getScope(node.IsLocal)
-	if node.IsLocal && st.isSingleStatement {
-		s.writeNotice("WARNING", newNoBlockError("SET LOCAL"))
+	if node.IsLocal && s.txn.Request.IsSingleStatement {
+		s.writeNotice("WARNING", sqltxn.NewNoBlockError("SET LOCAL"))
 	}
 	if settings.NamesRole(name) || name == settings.AdmissionControl {
 		if err := s.refreshCatalog(0); err != nil {
@@ -175,7 +129,7 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	}
 	switch {
 	case node.Kind == pg_query.VariableSetKind_VAR_SET_VALUE:
-		value, err := plan.FormatSettingArguments(&s.resolver, name, node.Args)
+		value, err := plan.FormatSettingArguments(&s.txn.Schema.Resolver, name, node.Args)
 		if err != nil {
 			return completion{}, err
 		}
@@ -213,7 +167,7 @@ func newTextRow(texts ...string) (row []types.Value) {
 // listSettings returns a row with the name, value and default of each built-in setting.
 func (s *Session) listSettings() (rows [][]types.Value) {
 	for _, definition := range settings.Definitions {
-		value, _ := s.formatSetting(s.settings.Values, strings.ToLower(definition.Name))
+		value, _ := s.executor.FormatSetting(s.settings.Values, strings.ToLower(definition.Name))
 		rows = append(rows, newTextRow(definition.Name, value, definition.DefaultValue))
 	}
 	return rows
@@ -230,7 +184,7 @@ func (s *Session) computeShow(node *pg_query.VariableShowStmt) (result, error) {
 			r.buffered = append(r.buffered, newTextRow(region))
 		}
 	default:
-		value, err := s.GetSetting(name)
+		value, err := s.executor.FormatSetting(s.settings.Values, name)
 		if err != nil {
 			return r, err
 		}

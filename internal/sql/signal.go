@@ -94,14 +94,14 @@ func (e *Engine) applySignal(message *signal) signalOutcome {
 // canInspect reports whether the user may see and signal the sessions of role.
 func (s *Session) canInspect(role schema.OID) bool {
 	user := s.settings.GetUser()
-	return s.catalog.IsSuperuser(user) || s.catalog.HasPrivilegesOf(user, role) && !s.catalog.IsSuperuser(role)
+	return s.getCatalog().IsSuperuser(user) || s.getCatalog().HasPrivilegesOf(user, role) && !s.getCatalog().IsSuperuser(role)
 }
 
 func (s *Session) newSignal(pid int32, terminates bool) *signal {
 	user := s.settings.GetUser()
 	isProtected := func(role schema.OID) bool { return !s.canInspect(role) }
-	return &signal{pid: pid, terminates: terminates, isSuperuser: s.catalog.IsSuperuser(user),
-		roles: slices.DeleteFunc(s.catalog.ListMemberships(user, true), isProtected)}
+	return &signal{pid: pid, terminates: terminates, isSuperuser: s.getCatalog().IsSuperuser(user),
+		roles: slices.DeleteFunc(s.getCatalog().ListMemberships(user, true), isProtected)}
 }
 
 func newSignalDeniedError(pid int32) error {

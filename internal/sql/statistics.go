@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/sqltxn"
 )
 
 const (
@@ -27,15 +28,6 @@ const (
 	slowLogInterval = 100 * time.Millisecond
 )
 
-// statementWork is what one statement did, over all of its attempts.
-type statementWork struct {
-	rowCount, retryCount, roundTripCount int64
-	lockWait                             time.Duration
-	endTime                              time.Time
-	// hasSpeculated is kv.Stats.HasSpeculated over the step's statements, which include the checks of its commit.
-	hasSpeculated bool
-}
-
 // statementStatistics are the totals of the statements with one fingerprint.
 type statementStatistics struct {
 	fingerprint                                           string
@@ -44,44 +36,14 @@ type statementStatistics struct {
 	profile                                               kv.StatementProfile
 }
 
-// getProfile returns the locks that the statements like that of st have learned, or nil.
-func (st *step) getProfile() *kv.StatementProfile {
-	if st.prepared == nil || st.prepared.statement == nil {
-		return nil
+// newHistory returns the history of a statement with these statistics. One that shares them with unrelated statements
+// learns its own locks.
+func (t *statementStatistics) newHistory() sqltxn.History {
+	history := sqltxn.History{Profile: &t.profile, GlobalCommits: &t.globalCommits}
+	if t.fingerprint == otherFingerprint {
+		history.Profile = new(kv.StatementProfile)
 	}
-	statement := st.prepared.statement
-	if statement.statistics.fingerprint == otherFingerprint {
-		return &statement.ownProfile
-	}
-	return &statement.statistics.profile
-}
-
-// writerSet holds the statistics of the first distinct writing statements of a transaction.
-type writerSet [8]*statementStatistics
-
-func (w *writerSet) add(st *step) {
-	if st.prepared == nil || st.prepared.statement == nil {
-		return
-	}
-	added := st.prepared.statement.statistics
-	for i, writer := range w {
-		if writer == nil || writer == added {
-			w[i] = added
-			return
-		}
-	}
-}
-
-// recordCommit counts no local commit, which would make all cores write the same counters.
-func (w *writerSet) recordCommit(kind kv.CommitKind) {
-	for _, writer := range w {
-		switch {
-		case writer == nil:
-			return
-		case kind == kv.GlobalCommit:
-			writer.globalCommits.Add(1)
-		}
-	}
+	return history
 }
 
 type statisticsTable struct {
@@ -143,7 +105,7 @@ func newMetrics(e *Engine) metrics {
 	}
 	addGauge("connections", "Open client sessions.", func() float64 { return float64(e.countSessions()) })
 	addGauge("active_sessions", "Sessions that are running a request.", func() float64 {
-		return float64(e.activeCount.Load())
+		return float64(e.node.ActiveCount.Load())
 	})
 	addGauge("admission_waiters", "Transactions that wait for admission.", func() float64 {
 		return float64(e.admission.CountWaiters())
@@ -167,14 +129,10 @@ func newMetrics(e *Engine) metrics {
 
 // recordStatistics accounts for st at its gateway. It skips the counters that do not change, as all
 // cores share them.
-func (s *Session) recordStatistics(st *step, err error) {
-	work, e := &s.work, s.engine
-	duration := time.Since(s.execution.StatementTime)
-	work.endTime = s.execution.StatementTime.Add(duration)
-	if work.retryCount > 0 {
-		e.metrics.retries.Add(float64(work.retryCount))
-	}
-	if s.proxy != nil || st.prepared == nil || st.prepared.statement == nil {
+func (s *Session) recordStatistics(st *step, work sqltxn.Work, err error) {
+	e, duration := s.engine, time.Since(s.execution.StatementTime)
+	s.lastEnd = s.execution.StatementTime.Add(duration)
+	if st.prepared == nil || st.prepared.statement == nil {
 		return
 	}
 	totals := st.prepared.statement.statistics
@@ -183,22 +141,22 @@ func (s *Session) recordStatistics(st *step, err error) {
 	totals.nanoseconds.Add(int64(duration))
 	if err != nil {
 		totals.errors.Add(1)
-	} else if work.rowCount > 0 {
-		totals.rows.Add(work.rowCount)
+	} else if st.rowCount > 0 {
+		totals.rows.Add(st.rowCount)
 	}
-	if work.lockWait > 0 {
-		totals.lockWaitNanoseconds.Add(int64(work.lockWait))
-		e.metrics.lockWait.Add(work.lockWait.Seconds())
+	if work.LockWait > 0 {
+		totals.lockWaitNanoseconds.Add(int64(work.LockWait))
+		e.metrics.lockWait.Add(work.LockWait.Seconds())
 	}
-	if work.retryCount > 0 || work.roundTripCount > 0 {
-		totals.retries.Add(work.retryCount)
-		totals.roundTrips.Add(work.roundTripCount)
-		e.metrics.roundTrips.Add(float64(work.roundTripCount))
+	if work.RetryCount > 0 || work.RoundTripCount > 0 {
+		totals.retries.Add(work.RetryCount)
+		totals.roundTrips.Add(work.RoundTripCount)
+		e.metrics.roundTrips.Add(float64(work.RoundTripCount))
 	}
-	if duration >= s.settings.SlowStatementDuration && e.statistics.allowSlowLog(work.endTime) {
+	if duration >= s.settings.SlowStatementDuration && e.statistics.allowSlowLog(s.lastEnd) {
 		e.config.Logger.Warn("slow statement", "duration", duration, "statement", getFingerprint(st.prepared.text),
 			"user", s.loginRole.Name, "pid", s.pid,
-			"rows", work.rowCount, "retries", work.retryCount, "cross_region_round_trips", work.roundTripCount,
+			"rows", st.rowCount, "retries", work.RetryCount, "cross_region_round_trips", work.RoundTripCount,
 			"sqlstate", pgerror.GetCode(err))
 	}
 }

@@ -33,10 +33,10 @@ func newSizeFunction(isIncluded func(*table.Index) bool) builtin.EvalFunc {
 			return types.Null, err
 		}
 		oid := schema.OID(arguments[0].Int())
-		if relation := s.catalog.GetTable(oid); relation != nil {
+		if relation := s.getCatalog().GetTable(oid); relation != nil {
 			return s.estimateSize(isIncluded, relation)
 		}
-		if relation, _ := s.catalog.GetIndex(oid); relation != nil {
+		if relation, _ := s.getCatalog().GetIndex(oid); relation != nil {
 			return s.estimateSize(func(index *table.Index) bool { return index.OID == oid }, relation)
 		}
 		return types.Null, nil
@@ -48,9 +48,9 @@ func estimateDatabaseSize(c *builtin.Context, arguments []types.Value) (types.Va
 	if err != nil {
 		return types.Null, err
 	}
-	database := s.catalog.FindDatabase(arguments[0].Text())
+	database := s.getCatalog().FindDatabase(arguments[0].Text())
 	if arguments[0].Kind() == types.IntKind {
-		database = s.catalog.GetDatabase(schema.OID(arguments[0].Int()))
+		database = s.getCatalog().GetDatabase(schema.OID(arguments[0].Int()))
 	} else if database == nil {
 		return types.Null, pgerror.New(pgerrcode.InvalidCatalogName, `database "%s" does not exist`,
 			arguments[0].Text())
@@ -58,10 +58,10 @@ func estimateDatabaseSize(c *builtin.Context, arguments []types.Value) (types.Va
 	if database == nil {
 		return types.Null, nil
 	}
-	if err := s.catalog.CheckPrivilege(s.settings.GetUser(), database, schema.Connect); err != nil {
+	if err := s.getCatalog().CheckPrivilege(s.settings.GetUser(), database, schema.Connect); err != nil {
 		return types.Null, err
 	}
-	return s.estimateSize(includeEveryIndex, s.catalog.ListTables(database.OID)...)
+	return s.estimateSize(includeEveryIndex, s.getCatalog().ListTables(database.OID)...)
 }
 
 func (s *Session) estimateSize(isIncluded func(*table.Index) bool, relations ...*schema.Table) (types.Value, error) {

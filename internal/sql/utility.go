@@ -8,9 +8,9 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 )
 
 // utility runs one statement that has no plan.
@@ -125,20 +125,20 @@ func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, erro
 }
 
 func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, error) {
-	if err := s.checkWritable(ddl.GetTag(node)); err != nil {
+	if err := s.txn.CheckWritable(ddl.GetTag(node)); err != nil {
 		return completion{}, err
 	}
-	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {
+	if err := s.beginStatement(sqltxn.StatementStart{MayWrite: true, IsSchemaChange: true}); err != nil {
 		return completion{}, err
 	}
-	if isRefused := node.GetDropdbStmt() != nil && !st.isSingleStatement; !isRefused {
+	if isRefused := node.GetDropdbStmt() != nil && !s.txn.Request.IsSingleStatement; !isRefused {
 		if err := s.requireUnusedDatabase(node); err != nil {
 			return completion{}, err
 		}
 	}
-	change, err := s.executeSchemaChange(&ddl.Request{
-		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
-		IsImplicit: st.isSingleStatement,
+	change, err := s.txn.Schema.ExecuteChange(s.engine.schemaChanges, &ddl.Request{
+		Context: s.execution, Environment: s.executor.NewEnvironment(st.prepared.statement.Source), Statement: node,
+		IsImplicit: s.txn.Request.IsSingleStatement, RunQuery: s.executor.RunInnerQuery, DescribeSession: s.describeSession,
 		CheckSetting: func(name, value string) error {
 			return s.settings.CheckStored(s.getAuthority(), name, value)
 		},
@@ -166,21 +166,23 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 	outcome := newCompletion(strings.ReplaceAll(node.Target.String(), "_", " "))
 	switch node.Target {
 	case pg_query.DiscardMode_DISCARD_SEQUENCES:
-		s.sequences, st.isIrreversible = sessionSequences{}, true
+		s.txn.Sequences.Discard()
+		s.txn.Request.IsIrreversible = true
 	case pg_query.DiscardMode_DISCARD_ALL:
-		if !st.isSingleStatement {
+		if !s.txn.Request.IsSingleStatement {
 			return outcome, pgerror.New(pgerrcode.ActiveSQLTransaction,
 				"DISCARD ALL cannot run inside a transaction block")
 		}
-		s.closePortals(func(*portal) bool { return true })
+		s.portals.closeMatching(func(*portal) bool { return true })
 		s.deallocateAll()
 		s.settings.Replace(s.settings.Startup, s.settings.Startup)
-		s.sequences, s.lastReadTimestamp = sessionSequences{}, 0
-		return outcome, s.ReleaseAdvisoryLocks(s.execution.Ctx)
+		s.txn.Sequences.Discard()
+		s.lastReadTimestamp = 0
+		return outcome, s.locks.ReleaseAdvisoryLocks(s.execution.Ctx)
 	}
 	return outcome, nil
 }
 
 func (s *Session) resolveTable(name *pg_query.RangeVar) (*schema.Table, error) {
-	return s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
+	return s.txn.Schema.Resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
 }

@@ -8,7 +8,9 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/pgcatalog"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
@@ -31,12 +33,17 @@ func init() {
 			"learned_lock text", (*Session).listStatistics)
 }
 
-// getSession returns the client's session, which does not exist where a forwarded statement runs.
+// getSession returns the client's session, which a forwarded statement and a job lack.
 func getSession(c *builtin.Context) (*Session, error) {
-	if s, ok := c.Session.(*Session); ok && s.proxy == nil {
-		return s, nil
+	x := executor.FromContext(c)
+	if x == nil {
+		return nil, errJobHasNoClient
 	}
-	return nil, errNotForwardable
+	owner, err := x.GetConnection()
+	if err != nil {
+		return nil, err
+	}
+	return owner.(connection).Session, nil
 }
 
 func registerView(name, columns string, listRows func(*Session) [][]types.Value) {
@@ -56,7 +63,7 @@ func (s *Session) listPreparedStatements() (rows [][]types.Value) {
 			parameterTypes = append(parameterTypes, types.NewInt(int64(parameterType.OID)))
 		}
 		if name != "" {
-			isFromSQL := types.NewBool(p.statement != nil && p.statement.isInner)
+			isFromSQL := types.NewBool(p.statement != nil && p.statement.IsInner)
 			row := append(newTextRow(name, p.text), types.Null, types.NewArray(parameterTypes), isFromSQL)
 			rows = append(rows, append(row, types.Null, types.Null))
 		}
@@ -65,7 +72,7 @@ func (s *Session) listPreparedStatements() (rows [][]types.Value) {
 }
 
 func (s *Session) listCursors() (rows [][]types.Value) {
-	for name, p := range s.portals {
+	for name, p := range s.portals.named {
 		rows = append(rows, append(newTextRow(name, p.prepared.text), types.NewBool(p.isHoldable),
 			types.NewBool(p.formats.IsBinary(0)), types.False))
 	}
@@ -83,9 +90,9 @@ func (r *activityReport) getState() string {
 	switch {
 	case r.isActive:
 		return "active"
-	case r.phase == phaseExplicit:
+	case r.phase == sqltxn.Explicit:
 		return "idle in transaction"
-	case r.phase == phaseFailed:
+	case r.phase == sqltxn.Failed:
 		return "idle in transaction (aborted)"
 	}
 	return "idle"

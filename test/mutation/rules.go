@@ -22,6 +22,7 @@ var mutations = slices.Concat(
 	lockMutations,
 	contentionMutations,
 	ddlMutations,
+	executorMutations,
 	absenceMutations,
 	localityMutations,
 	schemaConflictMutations,

@@ -5,8 +5,8 @@ const absenceTest = "TestS19AssumedAbsenceChangesNoResult"
 var absenceMutations = []mutation{
 	{"server", absenceTest, "kv/regional/prepare.go", "status = o.verifyAbsence(now.Timestamp)", "_ = o.verifyAbsence"},
 	{"server", absenceTest, "kv/txn/commit_plan.go", "t.assignAssumedKeys(&plan)", ""},
-	{"server", absenceTest, "sql/execute.go", "err = s.restartIfSpeculative(st, err)", ""},
-	{"server", absenceTest, "sql/speculation.go", "!st.isSingleStatement || ", ""},
+	{"server", absenceTest, "sql/sqltxn/retry.go", "err = t.restartIfSpeculative(err)", ""},
+	{"server", absenceTest, "sql/executor/open.go", "t.Request.IsSingleStatement && ", ""},
 	{"server", absenceTest, "kv/txn/snapshot.go", "if t.statement.stats.HasSpeculated {", "if false {"},
 	{"server", absenceTest, "sql/dml/batch.go", "b.freshKeyCount == len(entries)", "b.freshKeyCount > 0"},
 	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},
@@ -20,8 +20,7 @@ var absenceMutations = []mutation{
 }
 
 var recyclingMutations = []mutation{
-	{"server", "TestReplayKeepsTheLiteralsOfTheCurrentStatement", "sql/plan.go",
+	{"server", "TestReplayKeepsTheLiteralsOfTheCurrentStatement", "sql/literals.go",
 		"s.renormalizer.Scan(p.text)", "s.renormalizer = s.normalizer; s.renormalizer.Scan(p.text)"},
-	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", "st.maxRows > 0 || ", ""},
-	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", " || p.plan.HasSideEffects", ""},
+	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/executor/effects.go", " && !compiled.HasSideEffects", ""},
 }

@@ -17,8 +17,8 @@ var localityMutations = []mutation{
 		"kv.ReadOptions{}", "kv.ReadOptions{IsUntracked: true}"},
 	{"server", "TestS23RunStartsBesideUncommittedKeys", "sql/table/serial.go",
 		"version != schemaVersion", "version == 0"},
-	{"server", "TestForwardedAnalysisWithLargeOutputRunsOnce", "sql/result.go",
-		"isCommitted && s.proxy != nil", "false"},
+	{"server", "TestForwardedAnalysisWithLargeOutputRunsOnce", "sql/forward/worker.go",
+		"!w.executor.Txn.HasSnapshot()", "false"},
 	{"recovery", "TestS23RecoveredKeyIsNotDrawnAgain", "sql/admin/recovery.go",
 		"r.prepareSchema(ctx, editor, plan)", "ctx.Err()"},
 	{"recovery", "TestSerialKeysAreLocalAgainAfterARecovery", "sql/table/sequence.go",
@@ -40,6 +40,6 @@ var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/dml/region.go", " && !isOwnAncestor(catalog, r.table, index)", ""},
 	{"recovery", "TestChildThatLostItsParentCanBeCorrectedByItsKey", "sql/exec/home_rule.go",
 		"home != kv.GlobalHome {", "true {"},
-	{"server", "TestMoveOfAParentConflictsWithANewIndexOfItsDescendants", "sql/table_lock.go",
+	{"server", "TestMoveOfAParentConflictsWithANewIndexOfItsDescendants", "sql/sqltxn/table_lock.go",
 		"reference.ForeignKey.SharesRegion()", "false"},
 }

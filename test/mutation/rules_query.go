@@ -20,6 +20,6 @@ var queryMutations = []mutation{
 		"left.isOrdered && right.isOrdered", "left.isOrdered || right.isOrdered"},
 	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/join_method.go",
 		"table.selectAccess(request{filters: r.on}).isSingleRow", "table.selectAccess(request{filters: r.on}).rowCount == 1"},
-	{"sql", "TestOptionalFiltersUseAnIndexAndKeepTheirResult", "sql/plan_family.go",
+	{"sql", "TestOptionalFiltersUseAnIndexAndKeepTheirResult", "sql/executor/plan_family.go",
 		" && candidate.assumptions.HoldFor(arguments)", ""},
 }

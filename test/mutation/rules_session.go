@@ -1,10 +1,10 @@
 package main
 
 var sessionMutations = []mutation{
-	{"server", "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward.go",
+	{"server", "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward/message.go",
 		"r.unavailableTime + transit", "r.unavailableTime"},
-	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/begin_statement.go",
-		"s.execution.Txn.RefreshSnapshot(s.execution.Ctx)", "error(nil)"},
+	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/sqltxn/statement.go",
+		"txn.RefreshSnapshot(ctx)", "error(nil)"},
 	{"pgwire", "TestCursorKeepsItsSnapshot", "kv/txn/read_view.go", "batch.view.snapshot < t.snapshot", "false"},
 	{"pgwire", "TestCursorPinsItsSnapshotAfterTheTransactionMoves", "kv/txn/read_view.go",
 		"view.pins[snapshotPin].Store(int64(view.snapshot))", ""},
@@ -20,10 +20,10 @@ var sessionMutations = []mutation{
 	{"pgwire", "TestAdvisoryLocksExcludeWithoutAClockWait", "sql/sessionlock/grant.go", " || row == nil", " && row != nil"},
 	{"pgwire", "TestCommitInProgressDoesNotLandUnderATableLock", "sql/sessionlock/grant.go",
 		"writeFences(txn, held)", "error(nil)"},
-	{"pgwire", "TestQueryThatWritesRunsOnceIfItsTriedLockIsTaken", "sql/plan.go",
+	{"pgwire", "TestQueryThatWritesRunsOnceIfItsTriedLockIsTaken", "sql/executor/effects.go",
 		"len(compiled.Mutations) == 0 && ", ""},
-	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/access_control.go",
-		"return t.overlay.merged, nil", "return snapshot, nil"},
-	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login.go",
-		"staleness = min(staleness, s.settings.MaxLoginStaleness)", ""},
+	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/sqltxn/schema.go",
+		"return s.overlay.merged, nil", "return snapshot, nil"},
+	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login_check.go",
+		"staleness = min(staleness, l.executor.Settings.MaxLoginStaleness)", ""},
 }

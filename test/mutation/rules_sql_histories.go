@@ -2,10 +2,10 @@ package main
 
 // sqlHistoryMutations restore defects of transactions and online schema changes.
 var sqlHistoryMutations = []mutation{
-	{"pgwire", "TestReplayedSavepointRollbackKeepsLaterPortals", "sql/replay.go",
-		"portal{}, maps.Clone(named)", "unnamed, maps.Clone(named)"},
+	{"pgwire", "TestReplayedSavepointRollbackKeepsLaterPortals", "sql/portal_set.go",
+		"portalSet{named: held}", "portalSet{held, set.unnamed}"},
 	{"pgwire", "TestSecondReplayKeepsTheMessagesBetweenSteps", "sql/replay.go",
-		"recorded.end = s.getWrittenOffset()", ""},
+		"l.steps[l.repeatedCount].end = getWrittenOffset(l.client)", ""},
 	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/event.go",
 		" && !key.evadesValidation(change)", ""},
 	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/deferred.go",

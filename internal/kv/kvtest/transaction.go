@@ -36,6 +36,8 @@ type transaction struct {
 	changedColumns []kv.ColumnSet
 	// statementReads and statementWrites index the current statement's first read and write.
 	statementReads, statementWrites int
+	// visibleWrites is the number of writes in visible.
+	visibleWrites int
 
 	activeView *readView
 	lockedKeys []string
@@ -57,7 +59,7 @@ func applyWrites(rows *tree, writes ...kv.Pair) *tree {
 
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	t.statement, t.stats = options, kv.Stats{}
-	t.statementReads, t.statementWrites = len(t.reads), len(t.writes)
+	t.statementReads, t.statementWrites, t.visibleWrites = len(t.reads), len(t.writes), len(t.writes)
 	if t.snapshot != nil {
 		t.visible = t.current.Copy()
 	}
@@ -396,10 +398,16 @@ func (t *transaction) Savepoint() kv.Savepoint { return kv.Savepoint(len(t.write
 
 func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 	t.writes, t.statementWrites = t.writes[:savepoint], min(t.statementWrites, int(savepoint))
+	t.SetVisibleWrites(kv.Savepoint(t.visibleWrites))
+}
+
+func (t *transaction) SetVisibleWrites(position kv.Savepoint) (previous kv.Savepoint) {
+	previous, t.visibleWrites = kv.Savepoint(t.visibleWrites), min(int(position), len(t.writes))
 	if t.snapshot != nil {
-		t.visible = applyWrites(t.snapshot.Copy(), t.writes[:t.statementWrites]...)
-		t.current = applyWrites(t.visible.Copy(), t.writes[t.statementWrites:]...)
+		t.visible = applyWrites(t.snapshot.Copy(), t.writes[:t.visibleWrites]...)
+		t.current = applyWrites(t.visible.Copy(), t.writes[t.visibleWrites:]...)
 	}
+	return previous
 }
 
 func (t *transaction) FixSnapshot(context.Context) error { return nil }

@@ -125,7 +125,14 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 	} else if t.activeView != nil {
 		return t.activeView.writePosition
 	}
-	return t.statement.firstWrite
+	return min(t.statement.firstWrite+t.statement.visibleWriteCount, t.writes.getPosition())
+}
+
+// SetVisibleWrites implements kv.Txn.
+func (t *transaction) SetVisibleWrites(position kv.Savepoint) (previous kv.Savepoint) {
+	previous = kv.Savepoint(t.statement.firstWrite + t.statement.visibleWriteCount)
+	t.statement.visibleWriteCount = int(position) - t.statement.firstWrite
+	return previous
 }
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {

@@ -127,6 +127,8 @@ type statementState struct {
 	queuedHolds []*escrowCall
 	// These count the entries of earlier statements.
 	firstRead, firstCondition, firstRequiredLock, firstWrite int
+	// visibleWriteCount is the number of the statement's own writes that its reads see.
+	visibleWriteCount int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.
 	oldestSnapshot  hlc.Timestamp
 	lowering        loweringState
@@ -171,7 +173,7 @@ func (t *transaction) BeginStatement(options kv.StatementOptions) {
 func (t *transaction) markStatementStart() {
 	t.statement.firstRead, t.statement.firstCondition = len(t.reads), len(t.conditions)
 	t.statement.firstRequiredLock, t.statement.firstWrite = len(t.requiredLocks), t.writes.getPosition()
-	t.statement.exposesSnapshot = false
+	t.statement.exposesSnapshot, t.statement.visibleWriteCount = false, 0
 }
 
 // Stats implements kv.Txn.

@@ -45,7 +45,7 @@ func init() {
 		}
 		return types.Null, pgerror.Unsupported(`crypt with a salt that starts with neither "$2a$" (bf) nor "$1$" (md5)`)
 	})
-	for _, signature := range []string{"gen_salt(text) text volatile only_varies", "gen_salt(text, int4) text volatile"} {
+	for _, signature := range []string{"gen_salt(text) text volatile only_varies", "gen_salt(text, int4) text volatile only_varies"} {
 		Define(signature, func(_ *Context, arguments []Value) (Value, error) {
 			setting, err := generateSalt(arguments[0].Text(), int(getOptional(arguments, 1, newInt(0)).Int()))
 			return types.NewString(setting), err

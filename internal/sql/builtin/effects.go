@@ -12,11 +12,14 @@ const (
 	RunsStatements
 	// onlyVaries marks a volatile function of which a client cannot observe an additional call.
 	onlyVaries
+
+	// AllEffects are those of a function or trigger whose statements are not known.
+	AllEffects = RunsStatements | ChangesSequences | UsesAdvisoryLocks
 )
 
 var effectNames = map[string]Effects{
 	"changes_sequences": ChangesSequences, "uses_advisory_locks": UsesAdvisoryLocks, "only_varies": onlyVaries,
-	"runs_statements": RunsStatements | ChangesSequences | UsesAdvisoryLocks,
+	"runs_statements": AllEffects,
 }
 
 // HasAny reports whether e has one of others.

@@ -93,18 +93,8 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowCount int64) {
 	pgerror.Raise(s.UseQueryTables(query))
 	s.ensurePartitions()
-	// The mutations of query keep deferred keys and draws in the session's context, of which s.Context is a copy.
-	execution := s.job.request.Context
-	invariant.Assert(execution.Txn == s.Context.Txn, "CREATE TABLE AS runs in the client's transaction")
-	loader := pgerror.Must(dml.NewLoader(s.Environment, execution, target, exec.NewSlotRange(0, len(query.Columns))))
-	cursor := pgerror.Must(query.Start(execution, nil))
-	defer cursor.Close()
-	for {
-		row, ok, err := cursor.Next()
-		pgerror.Raise(err)
-		if !ok {
-			return pgerror.Must(loader.Finish())
-		}
-		pgerror.Raise(loader.Add(row))
-	}
+	invariant.Assert(s.job.request.Context.Txn == s.Context.Txn, "CREATE TABLE AS runs in the client's transaction")
+	loader := pgerror.Must(dml.NewLoader(s.Environment, s.Context, target, exec.NewSlotRange(0, len(query.Columns))))
+	pgerror.Raise(s.RunQuery(query, loader.Add))
+	return pgerror.Must(loader.Finish())
 }

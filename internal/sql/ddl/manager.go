@@ -26,6 +26,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 // Config configures a Manager.
@@ -92,6 +93,8 @@ type Request struct {
 	CheckSettingReset func(name string) error
 	// UseQueryTables takes the table locks of a query within the statement.
 	UseQueryTables func(query *exec.Statement) error
+	// RunQuery runs such a query as a nested statement, and calls visit for each row.
+	RunQuery func(query *exec.Statement, visit func(row []types.Value) error) error
 	// DescribeSession returns what Sessions needs. It is called only if IsImplicit is set.
 	DescribeSession func() *jobspb.Session
 	// RunWithTableLocks calls run, which commits a transaction of a Job, until its TableLocker finds no conflict.

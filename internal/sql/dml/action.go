@@ -65,6 +65,9 @@ func newChildSearch(key *foreignKey) childSearch {
 // addReferences compiles the actions that follow from deleting rows, or from assigning the columns
 // at ordinals, and the actions that those cause in turn.
 func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int) error {
+	if !isDelete && len(w.beforeTriggers) > 0 {
+		ordinals = exec.NewSlotRange(0, len(w.table.Columns))
+	}
 	ordinals, w.writesNewRows = w.addDerivedOrdinals(ordinals), w.writesNewRows || !isDelete
 	for _, incoming := range scope.Environment.Catalog.ListReferences(w.table.OID) {
 		for _, event := range []parentEvent{parentDeleted, parentKeyChanged, parentMoved} {

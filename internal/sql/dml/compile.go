@@ -26,7 +26,7 @@ func Compile(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {
 	}
 	group := getWriterGroup(scope)
 	err = group.addInsertedParents(scope)
-	group.markObservableOrders()
+	group.markObservableOrders(scope)
 	return mutation, err
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A statement has one queue of AFTER row events, which run once all its mutations have ended. Their order is that of
 // PostgreSQL's trigger queue: rows in the order in which they were written; for one row, the foreign keys that
-// reference it in the order of their creation, and then its own; and the events of the rows that an action writes
+// reference it in the order of their creation, its own, and its triggers; and the events of the rows that an action writes
 // at the end of the queue. A round is the events that the mutations, or the previous round, have queued.
 //
 //	DELETE FROM customers WHERE id IN (1, 2)
@@ -29,6 +29,8 @@ type eventKind struct {
 	key    *foreignKey
 	// reference is nil for the check of a new child.
 	reference *reference
+	// trigger, unless nil, replaces key and reference.
+	trigger *exec.RowTrigger
 }
 
 // event is one action or check for one written row.
@@ -62,6 +64,8 @@ type eventQueue struct {
 	// maxWindowEvents, unless zero, bounds the windows, after the children of a larger one took too much memory.
 	maxWindowEvents int
 	cycle           moveCycle
+	// hasRunStatements is set once a nested statement may have changed rows.
+	hasRunStatements bool
 }
 
 // keyActivity is what the execution has done to one foreign key so far.
@@ -77,6 +81,7 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 	}
 	if execution := s.GetExecution(); q.execution != execution {
 		q.execution, q.pending, q.maxWindowEvents = execution, eventList{}, 0
+		q.hasRunStatements, s.Writes = false, q
 		q.parents.reset()
 		clear(q.activity)
 	}
@@ -85,7 +90,9 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 
 // addRow queues the events of change, which w has written.
 func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
-	q.rowNumber++
+	if q.rowNumber++; change.changed == 0 {
+		return q.addTriggerEvents(w, change)
+	}
 	for _, r := range w.references {
 		if !r.isCausedBy(w.batch, change) {
 			continue
@@ -104,7 +111,7 @@ func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
 			return err
 		}
 	}
-	return nil
+	return q.addTriggerEvents(w, change)
 }
 
 // addChild requires the parent of the new row of change, if any.
@@ -139,7 +146,8 @@ func (q *eventQueue) addChild(w *rowWriter, key *foreignKey, change *rowChange) 
 // mayCancelCheck reports whether the update may replace a row whose check of key is pending. That check passes
 // if it does not find its row, so the new row needs one of its own.
 func (q *eventQueue) mayCancelCheck(w *rowWriter, key *foreignKey, update *rowChange) bool {
-	isQueued := update.isAction && q.activity[key.number].childHomes != 0
+	isQueued := update.isAction && q.activity[key.number].childHomes != 0 ||
+		q.state.Depth > 0 && !update.keepsColumns(w.identityOrdinals) // The check may be that of an outer statement.
 	isDeferred := key.NotValid && len(q.state.DeferredKeys) > 0 && w.changesPrimaryKey(update)
 	return (isQueued || isDeferred) &&
 		(update.isRewrite || q.state.Txn.HasWritten(w.getPrimaryKey(update.oldRow), kv.AllColumns))
@@ -193,16 +201,12 @@ func (q *eventQueue) runUntilBlocked(list *eventList, mayBlock bool) (blocked ev
 		if err != nil || blocked.count > 0 && events[0].scanNumber != last.scanNumber {
 			return blocked, err
 		}
-		w, err := q.loadWindow(events)
-		if err != nil {
-			return blocked, err
-		}
-		isRowSplit := last.eventKind != nil && last.rowNumber == events[0].rowNumber ||
-			len(w.events) < countRowEvents(events)
-		w.mayBlock, w.hasEarlierBlockedRows = mayBlock && !isRowSplit, blocked.count > 0
-		runCount, err := w.run()
-		for _, e := range w.listBlockedEvents() {
-			err = cmp.Or(err, blocked.add(q.state, e))
+		runCount := 1
+		if events[0].trigger != nil {
+			err = events[0].fireTrigger(q.state)
+		} else {
+			isRowSplit := last.eventKind != nil && last.rowNumber == events[0].rowNumber
+			runCount, err = q.runWindow(events, mayBlock && !isRowSplit, &blocked)
 		}
 		if err != nil {
 			return blocked, err
@@ -211,6 +215,28 @@ func (q *eventQueue) runUntilBlocked(list *eventList, mayBlock bool) (blocked ev
 		list.remove(q.state, runCount)
 	}
 	return blocked, nil
+}
+
+// runWindow runs some of the first events, or adds them to blocked, and returns their number.
+func (q *eventQueue) runWindow(events []event, mayBlock bool, blocked *eventList) (eventCount int, err error) {
+	eventCount = len(events)
+	if q.group.runsStatements {
+		// A window knows nothing of the writes of a nested statement, which any trigger or action may run.
+		mayRunStatement := func(e event) bool { return e.trigger != nil || e.reference != nil && e.reference.changesChildren() }
+		if index := slices.IndexFunc(events, mayRunStatement); index >= 0 {
+			eventCount, mayBlock = max(index, 1), false
+		}
+	}
+	w, err := q.loadWindow(events[:eventCount])
+	if err != nil {
+		return 0, err
+	}
+	w.mayBlock, w.hasEarlierBlockedRows = mayBlock && len(w.events) >= countRowEvents(events), blocked.count > 0
+	eventCount, err = w.run()
+	for _, e := range w.listBlockedEvents() {
+		err = cmp.Or(err, blocked.add(q.state, e))
+	}
+	return eventCount, err
 }
 
 // countRowEvents returns the number of events of the first row.

@@ -33,7 +33,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 	run.applyDurability()
 	run.proposed.reset()
 	run.rowIndex, run.isExhausted, run.position = 0, false, 0
-	run.readsAhead = !step.InputWrites || !n.hasOrderedEvents()
+	run.readsAhead = !n.group.runsStatements && !(step.InputWrites && n.hasOrderedEvents())
 	if n.source == nil {
 		return nil
 	}
@@ -133,15 +133,14 @@ func (n *insertion) proposeRows(run *insertRun) error {
 	run.position = 0
 	for !proposed.isFull() && (run.readsAhead || len(proposed.origins) == 0) {
 		origins, err := n.evaluateNextRow(run)
-		if err == nil && !run.isExhausted && !searchesParents {
-			err = completeProposedRow(run.batch, run.newRow, &origins)
-		}
 		if err != nil {
 			return err
 		} else if run.isExhausted {
 			break
 		}
-		proposed.addRow(run.newRow, origins)
+		if err := n.proposeRow(run, rowChange{newRow: run.newRow, origins: origins}); err != nil {
+			return err
+		}
 	}
 	if !searchesParents {
 		return nil
@@ -151,4 +150,19 @@ func (n *insertion) proposeRows(run *insertRun) error {
 		err = completeProposedRow(run.batch, proposed.getRow(i), &proposed.origins[i])
 	}
 	return err
+}
+
+func (n *insertion) proposeRow(run *insertRun, change rowChange) error {
+	if n.conflict != nil { // The triggers of an upsert precede the search for its conflicts.
+		if err := run.runBeforeTriggers(&change); err != nil || run.isRowSkipped {
+			return err
+		}
+	}
+	if !n.searchesParentsInBatches() {
+		if err := completeProposedRow(run.batch, change.newRow, &change.origins); err != nil {
+			return err
+		}
+	}
+	run.proposed.addRow(change.newRow, change.origins)
+	return nil
 }

@@ -40,7 +40,7 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	if err := w.group.addInsertedParents(scope); err != nil {
 		return nil, err
 	}
-	w.group.markObservableOrders()
+	w.group.markObservableOrders(scope)
 	run := &insertRun{}
 	run.attach(w.getBatch(scope.NewState(c)))
 	return &Loader{insertion: n, run: run, valueSlot: valueSlot}, nil

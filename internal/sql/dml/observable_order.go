@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
 
@@ -12,7 +14,8 @@ import (
 // Moves to another region do not count, because they change no declared column of a foreign key.
 
 // markObservableOrders runs after each mutation is compiled.
-func (g *writerGroup) markObservableOrders() {
+func (g *writerGroup) markObservableOrders(scope *plan.Scope) {
+	g.runsStatements = scope.GetCallEffects().HasAny(builtin.RunsStatements)
 	isChanged := map[schema.OID]bool{}
 	for _, parent := range g.writers {
 		for _, r := range parent.references {
@@ -24,7 +27,7 @@ func (g *writerGroup) markObservableOrders() {
 	}
 	for _, child := range g.writers {
 		for _, key := range child.foreignKeys {
-			key.hasOrderedChecks = isChanged[child.table.OID] || isChanged[key.Parent]
+			key.hasOrderedChecks = g.runsStatements || isChanged[child.table.OID] || isChanged[key.Parent]
 		}
 	}
 }
@@ -43,7 +46,7 @@ func (r *reference) canRemoveReference(other *reference) bool {
 // CommutesWith implements exec.Mutation for the mutations of w.
 func (w *writer) CommutesWith(mutation exec.Mutation) bool {
 	other := mutation.(interface{ getTarget() *writer }).getTarget()
-	return other != w && !w.hasActionVisibleTo(other) && !other.hasActionVisibleTo(w)
+	return other != w && !w.group.runsStatements && !w.hasActionVisibleTo(other) && !other.hasActionVisibleTo(w)
 }
 
 func (w *writer) getTarget() *writer { return w }

@@ -14,6 +14,8 @@ type rowWriter struct {
 	// oldRow and newRow are extended rows that the owner may fill and pass to write.
 	oldRow, newRow []types.Value
 	writtenCount   int64
+	// isRowSkipped is set if a trigger has skipped the latest row.
+	isRowSkipped bool
 }
 
 // attach prepares w for an execution.
@@ -40,6 +42,8 @@ type rowChange struct {
 	assignments []assignment
 	// isAction is set for a referential action, and isRewrite if oldRow is the result of one that may still be buffered.
 	isAction, isRewrite bool
+	// isInternal is set for a backfill or a move to the parent's region, which fire no trigger.
+	isInternal bool
 }
 
 // applyDurability accompanies each change of a row, and each statement on the table: one that changes nothing may
@@ -53,6 +57,9 @@ func (w *rowWriter) applyDurability() {
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (w *rowWriter) write(change rowChange) error {
 	w.applyDurability()
+	if err := w.runBeforeTriggers(&change); err != nil || w.isRowSkipped {
+		return err
+	}
 	if change.newRow != nil {
 		if err := w.completeRow(&change); err != nil {
 			return err
@@ -87,6 +94,10 @@ func (b *batch) completeRow(change *rowChange) error {
 }
 
 func (w *rowWriter) writeCompleted(change rowChange) (err error) {
+	if err := w.checkRowUnchanged(change.oldRow); err != nil {
+		return err
+	}
+	w.isRowSkipped = false
 	w.rowCount, w.writtenCount = w.rowCount+1, w.writtenCount+1
 	if change.oldHome, err = w.extendStoredRow(w.state, change.oldRow); err != nil {
 		return err
@@ -124,7 +135,11 @@ func (w *writer) changesPrimaryKey(update *rowChange) bool {
 	return !update.keepsColumns(w.layout.ListPrimaryKeyOrdinals())
 }
 
-func (b *batch) emitRow(row []types.Value, firstSlot int, emit func() error) error {
-	copy(b.getSlots(b.state, firstSlot), row)
+// emitRow follows write. It passes row to RETURNING, unless a trigger has skipped it.
+func (w *rowWriter) emitRow(row []types.Value, firstSlot int, emit func() error) error {
+	if w.isRowSkipped {
+		return nil
+	}
+	copy(w.getSlots(w.state, firstSlot), row)
 	return emit()
 }

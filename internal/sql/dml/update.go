@@ -61,7 +61,9 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if source.IsTargetRead() {
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
-	if len(m.assignments) > 0 {
+	if m.hasTriggers() {
+		m.exclusiveReason = "the table has a trigger"
+	} else if len(m.assignments) > 0 {
 		hasFrom := len(statement.FromClause) > 0
 		if err := m.compileEscrow(scope, source, hasFrom, mutation.Returning); err != nil {
 			return nil, err
@@ -92,7 +94,8 @@ func (m *modification) Start(s *exec.State, step *exec.MutationStep) error {
 	run.attach(m.getBatch(s))
 	run.applyDurability()
 	// The mutation that RETURNING reads could change a row whose escrow request is already queued.
-	run.triesEscrow, run.source = m.escrow != nil && (m.escrow.candidates == nil || !step.ReturningWrites), nil
+	mayWriteBetweenRows := step.ReturningWrites || m.group.runsStatements
+	run.triesEscrow, run.source = m.escrow != nil && (m.escrow.candidates == nil || !mayWriteBetweenRows), nil
 	return nil
 }
 
@@ -141,7 +144,7 @@ func (m *modification) changeRow(w *rowWriter, emit func() error) error {
 	} else if len(m.assignments) > 0 {
 		return w.updateRow(m.assignments, m.firstSlot, false, emit)
 	}
-	if err := w.write(rowChange{oldRow: w.oldRow}); err != nil {
+	if err := w.write(rowChange{oldRow: w.oldRow}); err != nil || w.isRowSkipped {
 		return err
 	}
 	return emit()

@@ -54,7 +54,7 @@ func (w *window) checkNewChild(e *event, key *keyState) error {
 	child := e.key.child
 	row := e.restoreIdentity()
 	primaryKey := slices.Clone(child.getBatch(w.state).getPrimaryKey(row))
-	if child.isActionTarget {
+	if child.isActionTarget || w.hasRunStatements {
 		if err := w.flushBatches(nil); err != nil {
 			return err
 		}
@@ -134,9 +134,9 @@ func (w *window) requireOldKey(e *event) {
 func (w *window) changeChildren(e *event, key *keyState) error {
 	s, writer := w.state, e.key.child.getActionWriter(w.state)
 	// As in PostgreSQL, the child's defaults and checks have the privileges of its owner.
-	if s.SetActingUser != nil && len(key.children) > 0 && !e.reference.deletesChildren() {
-		s.SetActingUser(writer.table.Owner)
-		defer s.SetActingUser(0)
+	if s.Host != nil && len(key.children) > 0 && !e.reference.deletesChildren() {
+		previous := s.Host.SetActingUser(writer.table.Owner)
+		defer s.Host.SetActingUser(previous)
 	}
 	for _, child := range key.children {
 		if !child.hasKey(key) {
@@ -157,7 +157,7 @@ func (w *window) changeChild(e *event, child *childRow, writer *rowWriter) error
 	if r.event == parentMoved && !w.followsParent(e, writer.oldRow) {
 		return nil
 	}
-	change := rowChange{oldRow: writer.oldRow, isAction: true, isRewrite: child.values != nil}
+	change := rowChange{oldRow: writer.oldRow, isAction: true, isRewrite: child.values != nil, isInternal: r.event == parentMoved}
 	if !r.deletesChildren() {
 		change.newRow, change.assignments = writer.newRow, r.replacements
 		change.hasParentRegion = r.action == schema.Cascade && r.SharesRegion()
@@ -168,7 +168,7 @@ func (w *window) changeChild(e *event, child *childRow, writer *rowWriter) error
 		}
 	}
 	w.parents.hasChangedChildren = true
-	if err := writer.write(change); err != nil {
+	if err := writer.write(change); err != nil || writer.isRowSkipped {
 		return err
 	}
 	if err := w.recordChange(child, &change); err != nil {

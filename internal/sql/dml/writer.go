@@ -21,7 +21,9 @@ type writer struct {
 	identityOrdinals []int
 	// references are the foreign keys whose parent rows the statement may delete or change, in the order of
 	// their creation.
-	references []*reference
+	references     []*reference
+	beforeTriggers []exec.RowTrigger
+	afterTriggers  []*eventKind
 	// parentRegion is nil unless the table has region_from.
 	parentRegion *parentRegion
 	// rebuild is nil unless a schema change is in progress.
@@ -47,6 +49,8 @@ type writerGroup struct {
 	local           int
 	eventKinds      []*eventKind
 	foreignKeyCount int
+	// runsStatements is set if a trigger or a function of the mutations may run nested statements.
+	runsStatements bool
 }
 
 func getWriterGroup(scope *plan.Scope) *writerGroup {
@@ -74,6 +78,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 		w.rowIDOrdinal = target.GetOrdinal(primary.Columns[0].Column)
 	}
 	w.compileForeignKeys(scope.Environment)
+	w.compileTriggers(scope)
 	if err := w.compileParentRegion(scope); err != nil {
 		return nil, err
 	}

@@ -253,7 +253,7 @@ func (it *applyIterator) startWorker(index int) *worker {
 		w.execution, w.state.heldBytes = s.execution, 0
 	}
 	w.Txn, w.context, w.state.Parameters = s.Txn, *s.Context, s.Parameters
-	w.context.Txn, w.context.BeforeRemoteRead = w, nil
+	w.context.Txn, w.context.RemoteReads = w, nil
 	copy(w.state.Slots, s.Slots)
 	it.batch.restore(w.state, index)
 	w.rows.reset(w.state, it.rightSlots)

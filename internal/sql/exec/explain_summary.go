@@ -56,8 +56,8 @@ func (it *explainIterator) runStatement() ([]summaryLine, error) {
 		return nil, err
 	}
 	analysis := Analysis{Stats: it.s.Txn.Stats()}
-	if it.s.FinishAnalysis != nil {
-		if analysis, err = it.s.FinishAnalysis(it.explained.Writes); err != nil {
+	if it.s.Host != nil {
+		if analysis, err = it.s.Host.FinishAnalysis(it.explained.Writes); err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) err
 	isForwarded := r.s.MayForward && r.read.Lock != kv.NoLock && len(scans) == len(r.homes) &&
 		len(scans[getLocalIndex(0)].Pairs) == 0
 	if isForwarded {
-		home := r.s.GuessHome(r.access.Index, scans[getLocalIndex(0)].Span.Start)
+		home := r.s.Host.GuessHome(r.access.Index, scans[getLocalIndex(0)].Span.Start)
 		isInHome := func(scan kv.Scan) bool { return kv.GetPartition(scan.Span.Start).Home == home }
 		if err := forwardToFirst(scans, isInHome); err != nil {
 			return err

@@ -16,13 +16,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/base/arena"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -34,26 +32,19 @@ const (
 	cancellationInterval = 256
 )
 
-// Context is what a statement needs from its session.
+// Context is what a statement needs from its session. Nested statements share it, except for its Frame.
 type Context struct {
 	builtin.Context
+	Frame
 	Txn kv.Txn
-	// ReadView is the active view of Txn while a suspended execution continues, and else nil.
-	ReadView kv.ReadView
-	// ViewCatalog accompanies ReadView. It is the catalog that virtual tables show.
-	ViewCatalog *schema.Catalog
-	// MaySuspend tells Start that other statements may run between the rows.
-	MaySuspend bool
+	// Host is nil where only expressions are evaluated.
+	Host Host
 	// Regions is the result of schema.Catalog.GetRegions.
 	Regions     []string
 	LocalRegion kv.RegionID
 	Sequences   *table.Sequences
 	// Timeouts are those of the statement, for the separate transactions that it runs.
 	Timeouts kv.StatementOptions
-	// ReadSequence returns last_value and is_called of a sequence.
-	ReadSequence func(relation *schema.Table) (table.SequencePosition, error)
-	// SetActingUser, unless nil, makes user the current_user of all expressions, until it is called with 0.
-	SetActingUser func(user schema.OID)
 	// LastDraw is set by each call of nextval.
 	LastDraw table.Draw
 	// SerialRecordReads holds the StorageID of each index whose table.SerialRecord Txn has read.
@@ -63,52 +54,14 @@ type Context struct {
 	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.
 	TemporaryFiles  *TemporaryFiles
 	ConstraintModes ConstraintModes
-	// RowMemory, unless nil, holds the rows that are read. No value may then outlive the statement without a copy.
-	RowMemory *arena.Arena[byte]
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
-	// AcceptsCommittedRow lets the statement's mutation set GetCommittedRow instead of emitting its only row.
-	// The caller then calls that after the commit.
-	AcceptsCommittedRow bool
-	GetCommittedRow     func() ([]types.Value, error)
-	// BeforeRemoteRead, unless nil, precedes each request whose keys all have the same other region as
-	// their home. key is one of them. An error ends the statement.
-	BeforeRemoteRead func(key []byte) error
-	// MayForward lets the statement end with a *kv.ForwardError, whatever it has locked.
-	MayForward bool
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
-	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
-	// or else kv.GlobalHome. It is set if MayForward is.
-	GuessHome func(index *table.Index, key []byte) kv.RegionID
-	// FinishAnalysis, unless nil, follows the statement of an EXPLAIN ANALYZE.
-	// It commits one that is a whole transaction.
-	FinishAnalysis func(writes bool) (Analysis, error)
 }
 
 // GetMemoryLimit returns the statement's memory budget in bytes.
 func (c *Context) GetMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }
-
-// announceRead calls BeforeRemoteRead, if that applies to a request for the keys that getKey marks as read.
-func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte, isRead bool)) error {
-	var remoteKey []byte
-	for i := range keyCount {
-		key, isRead := getKey(i)
-		if !isRead {
-			continue
-		}
-		home := kv.GetPartition(key).Home
-		if home == kv.GlobalHome || home == c.LocalRegion ||
-			remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
-			return nil
-		}
-		remoteKey = key
-	}
-	if remoteKey == nil || c.BeforeRemoteRead == nil {
-		return nil
-	}
-	return c.BeforeRemoteRead(remoteKey)
-}
 
 // Layout is the size of a statement's State.
 type Layout struct{ SlotCount, LocalCount int }

@@ -17,7 +17,7 @@ func listSequenceValues(c *exec.Context) (rows [][]types.Value, err error) {
 		if relation.Sequence == nil || !s.Catalog.HasPrivilege(s.User, relation, schema.Select|schema.Usage) {
 			continue
 		}
-		position, err := c.ReadSequence(relation)
+		position, err := c.Host.ReadSequence(relation)
 		if err != nil {
 			return nil, err
 		}

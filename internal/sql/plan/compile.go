@@ -66,6 +66,8 @@ type Environment struct {
 	FindVirtualTable func(schemaName, name string) *VirtualTable
 	// CompileMutation compiles an INSERT, UPDATE or DELETE, apart from its WITH clause, in an empty scope.
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
+	// ListRowTriggers, unless nil, returns the triggers of a table in the order in which they fire.
+	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
 	// OnRelationUse, unless nil, is called with the location of a ColumnRef or FOR UPDATE OF item that names a

@@ -219,7 +219,7 @@ func newSequenceTable(relation *schema.Table) *VirtualTable {
 			},
 		},
 		ListRows: func(c *exec.Context) ([][]types.Value, error) {
-			position, err := c.ReadSequence(relation)
+			position, err := c.Host.ReadSequence(relation)
 			lastValue := position.ClampLastValue(relation.Sequence)
 			return [][]types.Value{{types.NewInt(lastValue), types.NewInt(0), types.NewBool(position.IsCalled)}}, err
 		},

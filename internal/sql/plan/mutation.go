@@ -79,6 +79,12 @@ func (s *Scope) AllocateLocal() int { return s.allocateLocal() }
 // GetMutationState returns a variable that all mutations of the statement share.
 func (s *Scope) GetMutationState() *any { return &s.mutationState }
 
+// AddCallEffects records effects of the statement that none of its function calls has.
+func (s *Scope) AddCallEffects(effects builtin.Effects) { s.statement.CallEffects |= effects }
+
+// GetCallEffects returns the effects of all that has been compiled so far.
+func (s *Scope) GetCallEffects() builtin.Effects { return s.statement.CallEffects }
+
 // ResolveTable returns the stored relation name, and records that the statement needs privilege on it.
 func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema.Table, error) {
 	return catchError(func() *schema.Table {

@@ -69,14 +69,14 @@ func RunScriptsOnCluster(t *testing.T) {
 // RunScriptsOnPostgres runs each of testdata/portable/*.sql on a new PostgreSQL server.
 func RunScriptsOnPostgres(t *testing.T) {
 	visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) {
-		runScript(t, connectToPostgres(t), path, "", *updatesScripts)
+		runScript(t, ConnectToPostgres(t), path, "", *updatesScripts)
 	})
 }
 
 // CompareWithPostgres runs statements on PostgreSQL and in each locality, and requires equal rows
 // and tags. Only the class of an error has to match, since a statement may have several faults.
 func CompareWithPostgres(t *testing.T, statements []string) {
-	reference, connections := connectToPostgres(t), map[string]*pgx.Conn{}
+	reference, connections := ConnectToPostgres(t), map[string]*pgx.Conn{}
 	for name := range localities {
 		connections[name] = pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	}
@@ -98,7 +98,8 @@ func CompareWithPostgres(t *testing.T, statements []string) {
 	}
 }
 
-func connectToPostgres(t *testing.T) *pgx.Conn {
+// ConnectToPostgres returns a connection to a new PostgreSQL server.
+func ConnectToPostgres(t *testing.T) *pgx.Conn {
 	server, err := postgres.Start(t.Context(), postgres.Config{})
 	if err != nil {
 		t.Fatal(err)

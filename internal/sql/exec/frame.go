@@ -1,0 +1,88 @@
+package exec
+
+import (
+	"regionsql/internal/base/arena"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
+)
+
+// Frame is the part of a Context that belongs to one running statement. A nested statement replaces it until it ends.
+type Frame struct {
+	// Depth is the number of statements within which this one runs.
+	Depth int
+	// ReadView is the active view of Txn while a suspended execution continues, and else nil.
+	ReadView kv.ReadView
+	// ViewCatalog accompanies ReadView. It is the catalog that virtual tables show.
+	ViewCatalog *schema.Catalog
+	// MaySuspend tells Start that other statements may run between the rows.
+	MaySuspend bool
+	// MayForward lets the statement end with a *kv.ForwardError, whatever it has locked.
+	MayForward bool
+	// AcceptsCommittedRow lets the statement's mutation set GetCommittedRow instead of emitting its only row.
+	// The caller then calls that after the commit.
+	AcceptsCommittedRow bool
+	GetCommittedRow     func() ([]types.Value, error)
+	// RowMemory, unless nil, holds the rows that are read. No value may then outlive the statement without a copy.
+	RowMemory *arena.Arena[byte]
+	// RemoteReads may be nil.
+	RemoteReads RemoteReadObserver
+	// Writes is set while the statement's mutations may have writes that Txn lacks.
+	Writes WriteBuffer
+}
+
+// RemoteReadObserver can end a query that reads in another region.
+type RemoteReadObserver interface {
+	// ObserveRemoteRead precedes each request whose keys all have the same other region as their home. key is one
+	// of them. An error ends the statement.
+	ObserveRemoteRead(key []byte) error
+}
+
+// WriteBuffer holds the writes of a running statement.
+type WriteBuffer interface {
+	// FlushForNestedStatement passes the writes to the transaction, whose rows another statement may then change.
+	FlushForNestedStatement() error
+}
+
+// FlushWrites precedes a nested statement that can write, or that sees the writes so far.
+func (f *Frame) FlushWrites() error {
+	if f.Writes == nil {
+		return nil
+	}
+	return f.Writes.FlushForNestedStatement()
+}
+
+// Host is what a plan needs from the executor that runs it.
+type Host interface {
+	// ReadSequence returns last_value and is_called of a sequence.
+	ReadSequence(relation *schema.Table) (table.SequencePosition, error)
+	// SetActingUser makes user the current_user of all expressions. Zero stands for the user of the settings.
+	SetActingUser(user schema.OID) (previous schema.OID)
+	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
+	// or else kv.GlobalHome.
+	GuessHome(index *table.Index, key []byte) kv.RegionID
+	// FinishAnalysis follows the statement of an EXPLAIN ANALYZE. It commits one that is a whole transaction.
+	FinishAnalysis(writes bool) (Analysis, error)
+}
+
+// announceRead informs RemoteReads, if that applies to a request for the keys that getKey marks as read.
+func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte, isRead bool)) error {
+	var remoteKey []byte
+	for i := range keyCount {
+		key, isRead := getKey(i)
+		if !isRead {
+			continue
+		}
+		home := kv.GetPartition(key).Home
+		if home == kv.GlobalHome || home == c.LocalRegion ||
+			remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
+			return nil
+		}
+		remoteKey = key
+	}
+	if remoteKey == nil || c.RemoteReads == nil {
+		return nil
+	}
+	return c.RemoteReads.ObserveRemoteRead(remoteKey)
+}

@@ -1,0 +1,53 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
+)
+
+// Connection is the state that only a client's own session has, because it outlasts the client's transactions.
+// Except for GetConnectionSetting, its methods are those of builtin.Session.
+type Connection interface {
+	sqltxn.Client
+	// GetConnectionSetting returns in_hot_standby, last_read_timestamp or max_connections.
+	GetConnectionSetting(name string) (string, error)
+	SetSetting(name, value string, isLocal bool) error
+	ResetSetting(name string, isLocal bool) error
+	AcquireAdvisoryLock(ctx context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error)
+	ReleaseAdvisoryLock(ctx context.Context, lock builtin.AdvisoryLock) (bool, error)
+	ReleaseAdvisoryLocks(ctx context.Context) error
+}
+
+// NewAbsentConnection returns the Connection of an executor without a client, whose transactions are single
+// statements. A function that needs the client's session fails with err.
+func NewAbsentConnection(err error) Connection { return absentConnection{err} }
+
+// GetConnection returns the argument of New, or else that of NewAbsentConnection.
+func (x *Executor) GetConnection() (Connection, error) {
+	if absent, isAbsent := x.connection.(absentConnection); isAbsent {
+		return nil, absent.err
+	}
+	return x.connection, nil
+}
+
+type absentConnection struct{ err error }
+
+func (absentConnection) CheckLogin(*schema.Catalog, time.Duration) error { return nil }
+func (absentConnection) CanReplay() bool                                 { return true }
+func (absentConnection) HasSentCommit(bool) bool                         { return false }
+func (c absentConnection) GetConnectionSetting(string) (string, error)   { return "", c.err }
+func (c absentConnection) SetSetting(string, string, bool) error         { return c.err }
+func (c absentConnection) ResetSetting(string, bool) error               { return c.err }
+func (c absentConnection) ReleaseAdvisoryLocks(context.Context) error    { return c.err }
+
+func (c absentConnection) AcquireAdvisoryLock(context.Context, builtin.AdvisoryLock, bool) (bool, error) {
+	return false, c.err
+}
+
+func (c absentConnection) ReleaseAdvisoryLock(context.Context, builtin.AdvisoryLock) (bool, error) {
+	return false, c.err
+}

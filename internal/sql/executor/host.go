@@ -1,0 +1,57 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+// maxGuessStaleness bounds the lag of the replicas from which a statement guesses a row's home.
+const maxGuessStaleness = time.Minute
+
+// planHost implements exec.Host.
+type planHost struct{ *Executor }
+
+func (h planHost) ReadSequence(relation *schema.Table) (table.SequencePosition, error) {
+	return h.Txn.Sequences.ReadPosition(relation)
+}
+
+func (h planHost) SetActingUser(user schema.OID) (previous schema.OID) {
+	previous, h.Settings.ActingUser = h.Settings.ActingUser, user
+	if resolver := &h.Txn.Schema.Resolver; resolver.User != h.Settings.GetUser() {
+		resolver.User = h.Settings.GetUser()
+		h.Context.SettingsVersion++
+	}
+	return previous
+}
+
+// GuessHome uses a bounded-stale read, which waits for no closed timestamp.
+func (h planHost) GuessHome(index *table.Index, key []byte) kv.RegionID {
+	txn := h.node.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	defer txn.Rollback()
+	txn.BeginStatement(h.Txn.NewStatementOptions(maxGuessStaleness))
+	keys := [][]byte{slices.Clone(key)}
+	if err := table.SearchOtherHomes(h.Context.Ctx, txn, index.Layout.Homes, keys, kv.ReadOptions{}); err != nil {
+		return kv.GlobalHome // The statement's own search follows, and reports the error if it lasts.
+	}
+	return kv.GetPartition(keys[0]).Home
+}
+
+func (h planHost) FinishAnalysis(writes bool) (analysis exec.Analysis, err error) {
+	request, txn := &h.Txn.Request, h.Context.Txn
+	if writes && request.IsSingleStatement && h.Context.Depth == 0 {
+		if err := h.CommitTxn(); err != nil {
+			return analysis, err
+		}
+		request.IsIrreversible, analysis.IsCommitted = true, true
+	}
+	analysis.Stats, analysis.ForwardedFrom = txn.Stats(), h.OriginRegion
+	if h.OriginRegion != "" {
+		analysis.CrossRegionRoundTrips++
+	}
+	return analysis, nil
+}

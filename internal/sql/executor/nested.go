@@ -1,0 +1,114 @@
+package executor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/sqltxn"
+	"regionsql/internal/sql/types"
+)
+
+// A nested statement runs to its end while an outer one is in the middle of a row.
+//
+//   - It has the outer statement's snapshot, schema and timeout, and its own exec.Frame.
+//   - A volatile one sees all writes so far. The outer statement goes on seeing only those that preceded its own start.
+//   - It is never retried alone: a restart unwinds to the outermost statement, and discards the writes of all.
+//
+// So INSERT INTO t SELECT count_rows_of_t() FROM t, on two rows, inserts 2 and 3, and then ends.
+
+const (
+	// maxDepth bounds the nested statements that run at once.
+	maxDepth = 1000
+	// maxNestedPlanBytes bounds the sum of their plans, and so the stack that their expressions take.
+	maxNestedPlanBytes = 32 << 20
+)
+
+// RunNested runs st from within the running statement, for a function of the given volatility. A volatile function
+// must have the effect builtin.RunsStatements. parameterTypes and parameters are parallel.
+func (x *Executor) RunNested(
+	volatility builtin.Volatility, st *Statement, parameterTypes []types.Type, parameters []types.Value, sink Sink,
+) (result Result, err error) {
+	plan, err := x.FindPlan(Query{Statement: st}, parameterTypes)
+	if err != nil {
+		return result, err
+	} else if volatility != builtin.Volatile && plan.Effects.Has(MayWrite) {
+		return result, pgerror.Unsupported("%s that can write in a non-volatile function", plan.Command)
+	}
+	err = x.runInNewFrame(volatility, plan.Statement, func() error {
+		plan, err := x.preparePlan(plan, nil, parameters)
+		if err == nil {
+			result, err = x.Run(Frame{}, plan, parameters, sink)
+		}
+		return err
+	})
+	return result, err
+}
+
+// RunInnerQuery runs the query of a utility statement, which has compiled and checked it, as a nested statement.
+func (x *Executor) RunInnerQuery(compiled *exec.Statement, visit func(row []types.Value) error) error {
+	return x.runInNewFrame(builtin.Volatile, compiled, func() error {
+		_, err := x.Run(Frame{}, &Plan{Statement: compiled}, nil, SinkFunc(visit))
+		return err
+	})
+}
+
+func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.Statement, run func() error) (err error) {
+	c := &x.Context
+	if c.Depth == maxDepth || x.nestedPlanBytes > maxNestedPlanBytes {
+		return pgerror.New(pgerrcode.StatementTooComplex, "stack depth limit exceeded")
+	}
+	eventloop.DetachIfSlow()
+	if err := context.Cause(c.Ctx); err != nil {
+		return err
+	}
+	inner := exec.Frame{Depth: c.Depth + 1}
+	if volatility != builtin.Volatile {
+		inner.ReadView, inner.ViewCatalog = c.ReadView, c.ViewCatalog
+	} else {
+		if err := c.FlushWrites(); err != nil {
+			return err
+		}
+		defer c.Txn.SetVisibleWrites(c.Txn.SetVisibleWrites(c.Txn.Savepoint()))
+		if c.ReadView != nil {
+			c.ReadView.SetActive(false)
+			defer c.ReadView.SetActive(true)
+		}
+	}
+	outer, literalEnv, planBytes := c.Frame, c.LiteralEnv, x.nestedPlanBytes
+	defer func() { c.Frame, c.LiteralEnv, x.nestedPlanBytes = outer, literalEnv, planBytes }()
+	c.Frame, c.LiteralEnv, x.nestedPlanBytes = inner, nil, planBytes+compiled.PlanBytes
+	defer pgerror.RecoverRaised(&err)
+	return run()
+}
+
+// RunInSubtransaction runs body, which may run nested statements, from within a volatile function. If body fails with
+// an error that a handler may catch, it undoes body and returns that as caught. Any other must end the outermost statement.
+func (x *Executor) RunInSubtransaction(body func() error) (caught, err error) {
+	// The rollback must not undo the writes that the outer statement has buffered.
+	if err := x.Context.FlushWrites(); err != nil {
+		return nil, err
+	}
+	var start sqltxn.Savepoint
+	x.Txn.TakeSavepoint(&start)
+	if err = body(); x.isCatchable(err) {
+		err = x.Txn.Schema.RecordFailedUse(err)
+	}
+	if !x.isCatchable(err) {
+		return nil, err
+	}
+	return err, x.Txn.RollBackTo(&start)
+}
+
+// isCatchable excludes a cancellation, and the errors that a retry of the outermost statement may hide.
+func (x *Executor) isCatchable(err error) bool {
+	_, hasCode := errors.AsType[*pgerror.Error](err)
+	_, isConflict := errors.AsType[*kv.ConflictError](err)
+	return hasCode && !isConflict && !pgerror.IsRetryable(err) && x.Context.Ctx.Err() == nil
+}

@@ -1,0 +1,242 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/settings"
+	"regionsql/internal/sql/sqltxn"
+	"regionsql/internal/sql/types"
+)
+
+// maxResponseBytes bounds the rows of a response. A statement with more streams them from its gateway.
+const maxResponseBytes = 512 << 10
+
+// worker runs one forwarded statement at a time. It keeps one context and one timer, and is dropped once either has fired.
+type worker struct {
+	node     *Node
+	executor *executor.Executor
+	locks    gatewayLocks
+	// store runs the transactions of combined updates, which have no plan.
+	store kv.Session
+	// decline cancels the executor's context with ErrDeclined. Any goroutine may call it.
+	decline       func()
+	timer         *time.Timer
+	hasTimerFired bool
+	// encodedSettings are those of the previous request, which the next one usually repeats.
+	encodedSettings []byte
+
+	request    request
+	response   response
+	statement  *executor.Statement
+	plan       *executor.Plan
+	parameters []types.Value
+}
+
+func newWorker(node *Node) *worker {
+	w := &worker{node: node, executor: executor.New(node.executors, executor.NewAbsentConnection(ErrDeclined))}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	w.executor.Context.Ctx, w.decline = ctx, func() { cancel(ErrDeclined) }
+	w.locks.manager, w.executor.Txn.Locks = node.locks, &w.locks
+	w.store = node.executors.Store.NewSession()
+	return w
+}
+
+func (w *worker) isReusable() bool { return !w.hasTimerFired && w.executor.Context.Ctx.Err() == nil }
+
+// serveRequest returns the encoded response to an encoded request.
+func (w *worker) serveRequest(encoded []byte) []byte {
+	t := w.executor.Txn
+	if err := w.runRequest(encoded); err != nil {
+		t.RollBack()
+		w.recordError(err)
+	}
+	w.response.unavailableTime, w.response.sequenceValues = t.Waits.Unavailable.Total, t.Sequences.ListCurrentValues()
+	reply := codec.Append(make([]byte, 0, len(w.response.rows)+16), &w.response)
+	t.EndRequest()
+	t.Sequences.Discard()
+	clear(w.parameters)
+	w.request, w.response, w.statement, w.plan = request{}, response{}, nil, nil
+	return reply
+}
+
+func (w *worker) recordError(err error) {
+	response := &w.response
+	if missing, ok := errors.AsType[*sqltxn.MissingValueError](err); ok {
+		response.missingValue, err = *missing, ErrDeclined
+	}
+	if errors.Is(err, ErrDeclined) {
+		response.isDeclined = true
+		if wait := w.executor.Txn.Waits.Interrupted; wait != w.request.interruptedWait {
+			response.interruptedWait = wait
+		}
+	} else if failure, ok := errors.AsType[*pgerror.Error](err); ok {
+		response.failure = *failure
+	} else {
+		response.failure = *pgerror.New(pgerrcode.InternalError, "%v", err)
+	}
+}
+
+func (w *worker) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		var fingerprint string
+		if w.statement != nil {
+			fingerprint = w.statement.Fingerprint
+		}
+		*err = w.executor.ConvertPanic(value, fingerprint)
+		w.decline()
+	}
+}
+
+func (w *worker) runRequest(encoded []byte) (err error) {
+	defer w.recoverPanic(&err)
+	request := &w.request
+	if err := codec.Decode(encoded, request); err != nil {
+		return ErrDeclined
+	} else if string(request.text) == cancellationText {
+		w.node.declineQueries(request.pid)
+		return nil
+	}
+	if !w.adoptSession() || time.Until(w.locks.deadline) <= 0 {
+		return ErrDeclined
+	}
+	if len(request.escrow) > 0 {
+		w.response.rowCount, err = w.runCombined()
+		if !errors.Is(err, ErrDeclined) {
+			return err
+		}
+	}
+	if w.statement, err = w.executor.FindStatement(kv.ViewKey(request.text)); err != nil {
+		return ErrDeclined
+	}
+	return w.runStatement()
+}
+
+// adoptSession gives the executor the state of the client's session, and reports whether that is valid.
+func (w *worker) adoptSession() bool {
+	x, request := w.executor, &w.request
+	if !bytes.Equal(request.settings, w.encodedSettings) {
+		shipped, err := settings.Decode(request.settings)
+		if err != nil {
+			return false
+		}
+		x.Settings.Replace(shipped, shipped)
+		w.encodedSettings = bytes.Clone(request.settings)
+	}
+	x.SetDatabase(request.database)
+	x.Txn.ProcessID, x.OriginRegion = request.pid, w.node.executors.Store.GetRegionName(request.gatewayRegion)
+	x.Txn.Waits.Unavailable = request.getUnavailableTime(x.Settings.UnavailableTimeout)
+	w.locks.deadline = request.getDeadline()
+	return true
+}
+
+func (w *worker) startTimer(timeout time.Duration) {
+	if w.timer == nil {
+		w.timer = time.AfterFunc(timeout, w.decline)
+	} else {
+		w.timer.Reset(timeout)
+	}
+}
+
+func (w *worker) stopTimer() { w.hasTimerFired = !w.timer.Stop() || w.hasTimerFired }
+
+func (w *worker) runStatement() (err error) {
+	x, t, now := w.executor, w.executor.Txn, time.Now()
+	w.node.executors.ActiveCount.Add(1)
+	defer w.node.executors.ActiveCount.Add(-1)
+	w.startTimer(w.locks.deadline.Sub(now))
+	defer w.stopTimer()
+	x.Context.StatementTime, x.Context.TransactionTime, t.Waits.Interrupted = now, now, w.request.interruptedWait
+	t.Start()
+	if err := x.Admit(executor.Query{Statement: w.statement}.PredictEffects()); err != nil {
+		return err
+	}
+	t.BeginRequest(sqltxn.Request{IsSingleStatement: true, IsLocal: true, History: w.statement.History})
+	t.Sequences.UseShippedDraws(w.request.draws)
+	for retry := sqltxn.ReplayTransaction; retry != sqltxn.NoRetry && err == nil; {
+		if retry == sqltxn.ReplayTransaction {
+			t.BeginAttempts()
+		}
+		if err = w.attemptStatement(); err != nil {
+			w.response.rows = w.response.rows[:0]
+		}
+		retry, err = t.PrepareRetry(err, sqltxn.ReplayTransaction)
+	}
+	return t.EndAttempts(err)
+}
+
+func (w *worker) attemptStatement() (err error) {
+	defer pgerror.RecoverRaised(&err)
+	x, frame := w.executor, executor.Frame{EncodesRows: true, CommitsNext: true}
+	if w.plan, _, err = x.Open(executor.Query{Statement: w.statement}, w.bindPlan); err != nil {
+		return err
+	}
+	if !w.plan.Writes {
+		// A query has no effect that its gateway could not disown, so it may take longer. The gateway can cancel it.
+		w.node.setQueryRunning(w, true)
+		defer w.node.setQueryRunning(w, false)
+		w.stopTimer()
+		w.startTimer(maxQueryDuration)
+		frame.RemoteReads = w
+	}
+	result, err := x.Run(frame, w.plan, w.parameters, w)
+	if err == nil {
+		err = x.CommitTxn()
+	}
+	if err != nil {
+		return err
+	}
+	x.Txn.FinishCommit()
+	w.response.rowCount = result.RowCount
+	return result.WriteCommittedRow(w)
+}
+
+// bindPlan implements executor.Binder.
+func (w *worker) bindPlan() (*executor.Plan, []types.Value, error) {
+	if w.request.schemaVersion != w.executor.Txn.Schema.Catalog.Version {
+		return nil, nil, ErrDeclined
+	}
+	plan, err := w.executor.FindPlan(executor.Query{Statement: w.statement}, w.request.declaredTypes)
+	if err != nil {
+		return nil, nil, err
+	}
+	w.parameters = w.parameters[:0]
+	data := w.request.values
+	for _, parameterType := range plan.ParameterTypes {
+		value, rest, err := types.DecodeValue(data, parameterType.Base())
+		if err != nil {
+			return nil, nil, ErrDeclined
+		}
+		w.parameters, data = append(w.parameters, value), rest
+	}
+	return plan, w.parameters, nil
+}
+
+// WriteRow implements executor.Sink.
+func (w *worker) WriteRow(row []types.Value) error {
+	w.response.rows = append(w.response.rows, 0)
+	for i, value := range row {
+		w.response.rows = types.AppendValue(w.response.rows, w.plan.Columns[i].Type.Base(), value)
+	}
+	// EXPLAIN ANALYZE commits before its output. If it were declined then, its gateway would run it again.
+	if isCommitted := !w.executor.Txn.HasSnapshot(); !isCommitted && len(w.response.rows) >= maxResponseBytes {
+		return ErrDeclined
+	}
+	return nil
+}
+
+// ObserveRemoteRead implements exec.RemoteReadObserver. A query is not forwarded a second time.
+func (w *worker) ObserveRemoteRead(key []byte) error {
+	if isWorthForwarding(w.executor.Context.Txn.Stats(), key) {
+		return ErrDeclined
+	}
+	return nil
+}

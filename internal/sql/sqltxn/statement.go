@@ -1,0 +1,153 @@
+package sqltxn
+
+import (
+	"errors"
+	"time"
+
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/pgcatalog"
+)
+
+// StatementStart says how a statement uses data.
+type StatementStart struct {
+	// Txn applies if the statement is the first of its kv.Txn.
+	Txn      kv.TxnOptions
+	MayWrite bool
+	// Staleness, if positive, lets reads lag by that much.
+	Staleness time.Duration
+	// IsSchemaChange exempts the statement from the setting local_only.
+	IsSchemaChange bool
+}
+
+// NewStatementOptions returns the session's timeouts for a statement, also one of a side transaction.
+func (t *Transaction) NewStatementOptions(staleness time.Duration) kv.StatementOptions {
+	return kv.StatementOptions{MaxStaleness: staleness, LockTimeout: t.settings.LockTimeout,
+		UnavailableTimeout: t.settings.UnavailableTimeout, UnavailableTime: &t.Waits.Unavailable}
+}
+
+// GetStatementOptions returns the options of the latest BeginStatement.
+func (t *Transaction) GetStatementOptions() kv.StatementOptions { return t.statementOptions }
+
+// IsStatementStale reports whether the latest BeginStatement had a staleness bound.
+func (t *Transaction) IsStatementStale() bool { return t.statementOptions.MaxStaleness > 0 }
+
+// BeginStatement starts a statement that uses data, and reads the schema. A nested statement is a part of the
+// outermost one, and does not call it.
+func (t *Transaction) BeginStatement(start StatementStart) error {
+	c, isFirst := t.execution, !t.HasSnapshot()
+	if isFirst {
+		t.beginTxn(start.Txn)
+	}
+	options := &t.statementOptions
+	*options = t.NewStatementOptions(start.Staleness)
+	options.Profile, options.IsLocalOnly = t.Request.Profile, t.settings.IsLocalOnly
+	options.ForbidsOlderSnapshot, options.RequiresConfirmedClock = t.hasReturnedTimestamp, true
+	options.ChecksSchemaUse = !t.client.CanReplay() // Otherwise a retry hides the conflict.
+	if start.MayWrite {
+		t.HasAccessedTables = true
+		t.writeCount++
+		t.writers.add(t.Request.GlobalCommits)
+		if t.Request.IsSingleStatement {
+			options.InterruptedWait = &t.Waits.Interrupted
+		}
+	}
+	c.SetKeyChecker(nil)
+	if t.settings.IsLocalOnly && !start.IsSchemaChange {
+		c.AddKeyChecker(localOnlyChecker{t})
+	}
+	c.Timeouts, c.IsRegionDurable = t.NewStatementOptions(0), t.settings.IsRegionDurable
+	t.ContinueStatement(*options)
+	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
+	if err := t.prepareSnapshot(start.MayWrite, start.Staleness, isFirst); err != nil {
+		return err
+	}
+	return t.Schema.loadCatalog(start.Staleness, isFirst)
+}
+
+// ContinueStatement starts a statement of the kv.Txn that keeps the schema: the next part of one that began with options.
+func (t *Transaction) ContinueStatement(options kv.StatementOptions) {
+	invariant.Assert(t.execution.Depth == 0, "only the outermost statement can be restarted")
+	t.collectStats()
+	t.countedStats, t.execution.Frame = kv.Stats{}, exec.Frame{}
+	t.execution.Txn.BeginStatement(options)
+	t.markWrites(&t.retries.statementStart)
+}
+
+func (t *Transaction) prepareSnapshot(mayWrite bool, staleness time.Duration, isFirst bool) error {
+	ctx, txn := t.execution.Ctx, t.execution.Txn
+	if isFirst && staleness == 0 && t.IsDumping() {
+		if err := txn.FixSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+	if t.isSnapshotOutdated {
+		if err := txn.RefreshSnapshot(ctx); err != nil {
+			return err
+		}
+		t.isSnapshotOutdated = false
+	}
+	if mayWrite || staleness > 0 {
+		return txn.CompleteRefresh(ctx)
+	}
+	return nil
+}
+
+// IsDumping reports whether the transaction is that of pg_dump, which reads the whole schema first and never retries.
+// Its snapshot could not move past a schema change, so it is fixed at once, and stays after a table lock.
+func (t *Transaction) IsDumping() bool {
+	return t.isReadOnly && t.phase == Explicit && t.settings.GetText("application_name") == pgcatalog.DumpApplicationName
+}
+
+// RunSilentStatement runs body as a statement of its own, and restarts it alone. So body must have no output, and no
+// effect outside the kv.Txn.
+func (t *Transaction) RunSilentStatement(start StatementStart, body func() error) error {
+	err := kv.ErrRestartStatement
+	for i := 0; i < maxStatementRestarts && errors.Is(err, kv.ErrRestartStatement); i++ {
+		if err = t.BeginStatement(start); err == nil {
+			err = body()
+		}
+	}
+	return ConvertRestart(err)
+}
+
+// RefreshCatalog reads the schema for a statement that uses no data. It takes no snapshot for the transaction.
+func (t *Transaction) RefreshCatalog(staleness time.Duration) error {
+	if !t.HasSnapshot() {
+		return t.Schema.LoadLatestCatalog(staleness)
+	}
+	return t.RunSilentStatement(StatementStart{Staleness: staleness}, func() error { return nil })
+}
+
+// LimitStaleness precedes the BeginStatement of a query with bound, and returns the staleness for it. If the
+// transaction's snapshot is older than a positive bound, the query moves it to the present.
+func (t *Transaction) LimitStaleness(bound time.Duration) time.Duration {
+	r := &t.retries
+	if r.needsFreshSchema {
+		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.
+		bound = min(bound, time.Nanosecond)
+	}
+	if bound > 0 && bound != r.enforcedStaleness {
+		t.hasStaleQueries = true
+		t.isSnapshotOutdated = t.HasSnapshot() && t.execution.Txn.ExceedsStaleness(bound) || t.isSnapshotOutdated
+	}
+	r.enforcedStaleness = bound
+	return bound
+}
+
+// RetryOnFreshSchema returns the error for a statement whose planning failed with planErr. A bounded-stale one
+// restarts at a lagging replica's snapshot, which may precede the table, column or grant that it needs.
+func (t *Transaction) RetryOnFreshSchema(planErr error) error {
+	if !t.IsStatementStale() || t.Work.RetryCount == 0 || t.retries.needsFreshSchema {
+		return planErr
+	}
+	t.retries.needsFreshSchema = true
+	return kv.ErrRestartStatement
+}
+
+// RevealReadTimestamp returns the snapshot for read_timestamp(). The snapshot then moves back no more.
+func (t *Transaction) RevealReadTimestamp() time.Time {
+	t.hasReturnedTimestamp = true
+	return t.execution.Txn.ReadTimestamp().Time()
+}
