@@ -17,7 +17,7 @@ func newSimCommand() *cobra.Command {
 		"directory of the cluster's data, logs and cluster.json (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	command.AddCommand(newSimStartCommand(directory), newSimStopCommand(directory), newSimFaultCommand(directory),
-		newSimStressCommand(directory))
+		newSimStressCommand(directory), newSimRegionLossCommand(directory))
 	return command
 }
 

@@ -40,34 +40,38 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 	command.Flags().StringSliceVar(&config.Faults, "faults", nil,
 		"faults to inject (default: "+strings.Join(faults.ListFaults(), ", ")+")")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := localcluster.Open(*directory); err == nil {
-			return fmt.Errorf("%s already holds a cluster; the faults damage disks, so choose a new directory",
-				*directory)
-		}
 		options, err := buildOptions()
 		if err := errors.Join(err, faults.CheckFaultNames(config.Faults)); err != nil {
 			return err
 		}
-		options.TieToParent = true
-		config.Directory = *directory
-		config.Workload.Seed = options.Seed
-		config.PacketLossPercent = options.PacketLossPercent
-		cluster, err := localcluster.Start(command.Context(), options)
-		if err != nil {
-			return err
-		}
-		return errors.Join(stressCluster(command, cluster, config, sqlHistoryCount), cluster.Stop())
+		return runOnNewCluster(command, options, &config, func() error {
+			return stressCluster(command, config, sqlHistoryCount)
+		})
 	}
 	return command
 }
 
-func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config faults.Config,
-	sqlHistoryCount int) (err error) {
-	output := command.OutOrStdout()
-	config.Cluster, config.ReportEvent = cluster, func(message string) { fmt.Fprintln(output, message) }
-	if config.Target, err = client.LoadTarget(cluster.GetDescriptionPath()); err != nil {
+// runOnNewCluster starts a cluster, describes it in config, calls run and stops the cluster.
+func runOnNewCluster(command *cobra.Command, options localcluster.Options, config *faults.Config, run func() error) error {
+	if _, err := localcluster.Open(options.Directory); err == nil {
+		return fmt.Errorf("%s already holds a cluster; the faults damage disks, so choose a new directory",
+			options.Directory)
+	}
+	options.TieToParent = true
+	cluster, err := localcluster.Start(command.Context(), options)
+	if err != nil {
 		return err
 	}
+	config.Cluster, config.Directory = cluster, options.Directory
+	config.Workload.Seed, config.PacketLossPercent = options.Seed, options.PacketLossPercent
+	config.ReportEvent = func(message string) { fmt.Fprintln(command.OutOrStdout(), message) }
+	if config.Target, err = client.LoadTarget(cluster.GetDescriptionPath()); err == nil {
+		err = run()
+	}
+	return errors.Join(err, cluster.Stop())
+}
+
+func stressCluster(command *cobra.Command, config faults.Config, sqlHistoryCount int) error {
 	if sqlHistoryCount != 0 {
 		result, err := faults.RunSQLHistories(command.Context(), config, sqlHistoryCount)
 		if err != nil {
@@ -80,7 +84,7 @@ func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config
 		return err
 	}
 	result := history.Check(recorded)
-	result.WriteText(output)
+	result.WriteText(command.OutOrStdout())
 	if result.Err() != nil {
 		err = errors.New("a guarantee was violated")
 	}

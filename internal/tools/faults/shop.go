@@ -37,15 +37,29 @@ func startShop(ctx context.Context, config *Config) (finish func() error, err er
 	if err := mix.Validate(); err != nil {
 		return nil, err
 	}
-	if err := shop.Init(ctx, config.Target, shop.NewDataset(shopProductCount), io.Discard); err != nil {
-		return nil, fmt.Errorf("load the shop: %w", err)
-	}
-	// Any sooner, a bounded-stale query might rightly find no stock.
-	if err := ctxtime.Sleep(ctx, history.MaxStaleness); err != nil {
+	if err := loadShop(ctx, config); err != nil {
 		return nil, err
 	}
 	go func() { result <- runShop(ctx, config, mix) }()
 	return func() error { close(faultsEnded); return <-result }, nil
+}
+
+func loadShop(ctx context.Context, config *Config) error {
+	if err := shop.Init(ctx, config.Target, shop.NewDataset(shopProductCount), io.Discard); err != nil {
+		return fmt.Errorf("load the shop: %w", err)
+	}
+	// Any sooner, a bounded-stale query might rightly find no stock.
+	return ctxtime.Sleep(ctx, history.MaxStaleness)
+}
+
+// describeViolations returns nil if there are none.
+func describeViolations(violations []report.Finding) error {
+	if len(violations) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	report.WriteFindings(&text, "VIOLATION", violations)
+	return errors.New(text.String())
 }
 
 func runShop(ctx context.Context, config *Config, mix shop.Config) error {
@@ -57,10 +71,8 @@ func runShop(ctx context.Context, config *Config, mix shop.Config) error {
 	if err != nil {
 		return fmt.Errorf("check the shop: %w", err)
 	}
-	if violations := slices.Concat(answers.Violations, state.Violations); len(violations) > 0 {
-		var text strings.Builder
-		report.WriteFindings(&text, "VIOLATION", violations)
-		return errors.New(text.String())
+	if err := describeViolations(slices.Concat(answers.Violations, state.Violations)); err != nil {
+		return err
 	}
 	config.ReportEvent(fmt.Sprintf("The shop's checks passed, with %d acknowledged orders and %d stock rows changed by late commits",
 		state.AcknowledgedCount, state.LateStockRowCount))

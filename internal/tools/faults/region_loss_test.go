@@ -1,0 +1,30 @@
+package faults
+
+import (
+	"context"
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+	"regionsql/internal/tools/workload/client"
+)
+
+// TestRegionLossUnderTheShop is sim region-loss in virtual time. A cluster of five regions loses two.
+func TestRegionLossUnderTheShop(t *testing.T) {
+	t.Parallel()
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		options := drawOptions(t, seed)
+		options.Export, options.ToleratedLosses = "all", new(len(options.Regions)/2)
+		config := RegionLossConfig{Config: startSimulation(t, options), CommitDurability: []string{"zone", "region"}[seed/3%2]}
+		config.CheckoutRate = max(config.CheckoutRate, 20)
+		for i := range *options.ToleratedLosses {
+			config.Regions = append(config.Regions, options.Regions[(int(seed/2)+2*i)%len(options.Regions)])
+		}
+		config.Recover = func(ctx context.Context, gateway client.Node, region string) (string, error) {
+			return config.Cluster.(*memoryCluster).servers.Recover(ctx, kv.NodeID(gateway.ID),
+				servertest.RecoverOptions{Name: region, AcceptsDataLoss: true, Timeout: regionRecoveryTimeout})
+		}
+		testutil.RequireNoError(t, RunRegionLoss(t.Context(), config))
+	})
+}
