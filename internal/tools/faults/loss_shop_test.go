@@ -54,7 +54,7 @@ func TestLostOrdersAndRestocksExplainTheStockAfterARecovery(t *testing.T) {
 		cluster.Restart(3)
 		time.Sleep(10 * time.Second)
 		_, err = cluster.Recover(t.Context(), 1,
-			servertest.RecoverOptions{Name: "eu-west", AcceptsDataLoss: true, Backup: backup.Bytes()})
+			servertest.RecoverOptions{Name: "eu-west", AcceptsDataLoss: true, AcceptsPartialTransactions: true, Backup: backup.Bytes()})
 		testutil.RequireNoError(t, err)
 		counts := countFindings()
 		t.Logf("after the recovery: %v", counts)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,6 +18,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/topology"
 )
 
@@ -36,13 +36,13 @@ const (
 func TestPermanentLoss(t *testing.T) {
 	runPlainAndVaried(t, func(t *testing.T, isVaried bool) {
 		forEachSeed(t, func(t *testing.T, seed uint64) {
-			runLoss(t, seed, lossScenarios[seed%uint64(len(lossScenarios))], isVaried)
+			runLoss(t, drawOptions(t, seed), lossScenarios[seed%uint64(len(lossScenarios))], isVaried)
 		})
 	})
 }
 
 // runPlainAndVaried calls run with both values of isVaried, which lets a seed add a rewrite and a
-// lagging read replica. Only a plain run always checks the count of partial commits.
+// lagging read replica.
 func runPlainAndVaried(t *testing.T, run func(t *testing.T, isVaried bool)) {
 	for name, isVaried := range map[string]bool{"plain": false, "varied": true} {
 		t.Run(name, func(t *testing.T) {
@@ -55,6 +55,18 @@ func runPlainAndVaried(t *testing.T, run func(t *testing.T, isVaried bool)) {
 // These cover the losses that the default seeds of TestPermanentLoss do not.
 func TestPermanentLossOfAllDisks(t *testing.T) { runLossOnce(t, (*lossRun).wipeRegion) }
 func TestPermanentLossOfMachines(t *testing.T) { runLossOnce(t, (*lossRun).replaceKilledRegion) }
+
+func TestPermanentLossOfTwoRegions(t *testing.T) {
+	t.Parallel()
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		options := drawOptions(t, seed)
+		options.Regions, options.ToleratedLosses = localcluster.NewDefaultTopology().Regions, new(2)
+		runLoss(t, options, func(r *lossRun) {
+			r.lostRegions = r.regions[:2]
+			r.wipeNodes(r.listNodes(r.lostRegions...))
+		}, true)
+	})
+}
 
 // With three regions, the primary one has three of the seven global voters.
 func TestPermanentLossAndARebootOfAGlobalVoter(t *testing.T) {
@@ -88,7 +100,9 @@ type lossRun struct {
 	workload *lossWorkload
 	// regions has the lost ones first. The last is never lost.
 	regions []string
-	allowed allowedLoss
+	// lostRegions is a prefix of regions.
+	lostRegions []string
+	allowed     allowedLoss
 	// lostNodes is set by isolate. restartedNodes are the survivors that have lost power since.
 	lostNodes, restartedNodes []int
 	// survivorsCommitSince is the time of the loss, or zero once a restart has cost the global group its quorum.
@@ -102,16 +116,16 @@ type lossRun struct {
 func runLossOnce(t *testing.T, scenario func(*lossRun)) {
 	t.Parallel()
 	runPlainAndVaried(t, func(t *testing.T, isVaried bool) {
-		synctest.Test(t, func(t *testing.T) { runLoss(t, *firstSeed, scenario, isVaried) })
+		synctest.Test(t, func(t *testing.T) { runLoss(t, drawOptions(t, *firstSeed), scenario, isVaried) })
 	})
 }
 
-func runLoss(t *testing.T, seed uint64, scenario func(*lossRun), isVaried bool) {
-	r := &lossRun{t: t, memoryCluster: startMemoryCluster(t, drawOptions(t, seed), basePacketLossPercent)}
+func runLoss(t *testing.T, options servertest.Options, scenario func(*lossRun), isVaried bool) {
+	r := &lossRun{t: t, memoryCluster: startMemoryCluster(t, options, basePacketLossPercent)}
 	r.regions = slices.Clone(r.servers.Regions)
 	r.random.Shuffle(len(r.regions), func(i, j int) { r.regions[i], r.regions[j] = r.regions[j], r.regions[i] })
-	r.allowed.completeThrough = map[string]time.Time{}
-	variations := rand.New(rand.NewPCG(seed, 4))
+	r.lostRegions, r.allowed.completeThrough = r.regions[:1], map[string]time.Time{}
+	variations := rand.New(rand.NewPCG(options.Seed, 4))
 	r.workload = startLossWorkload(t, r.servers)
 	time.Sleep(5 * time.Second)
 	// The loss comes before, during or after a move.
@@ -234,7 +248,9 @@ func (r *lossRun) wipeNodes(ids []int) {
 	disks := r.loseNodes(ids)
 	r.restartWithDisks(ids, nil)
 	r.waitUntilRunning(ids...)
-	r.recoverWithInterruptions(r.regions[0])
+	for _, region := range r.lostRegions {
+		r.recoverWithInterruptions(region)
+	}
 	r.restartWithDisks(ids[:1], disks)
 }
 
@@ -284,8 +300,8 @@ func (r *lossRun) replaceKilledRegion() {
 }
 
 func (r *lossRun) loseGlobalQuorum() {
-	lostRegions := r.regions[:len(r.regions)/2+1]
-	lost := r.listNodes(lostRegions...)
+	r.lostRegions, r.allowed.exceedsTolerance = r.regions[:len(r.regions)/2+1], true
+	lost := r.listNodes(r.lostRegions...)
 	disks := r.loseNodes(lost)
 	r.recoverWithInterruptions(topology.GlobalName)
 	returning := r.listNodes(r.regions[0])
@@ -300,7 +316,7 @@ func (r *lossRun) loseGlobalQuorum() {
 	}
 	r.restartWithDisks(lost, nil)
 	r.waitUntilRunning(lost...)
-	for _, region := range lostRegions {
+	for _, region := range r.lostRegions {
 		r.recoverWithInterruptions(region)
 	}
 }
@@ -375,31 +391,47 @@ func (r *lossRun) rejoinExcludedNodes(lost []int) {
 }
 
 var (
-	timestampPattern    = regexp.MustCompile(`\d{4}-\S+Z`)
-	partialCountPattern = regexp.MustCompile(`only in part: (\d+)`)
-	unknownCountPattern = regexp.MustCompile(`only in part: .*unknown`)
+	timestampPattern   = regexp.MustCompile(`\d{4}-\S+Z`)
+	otherRegionPattern = regexp.MustCompile(`(?m)^Region \S+ is lost too.*$`)
 )
 
-// recoverOnce adds the output of the command to r.allowed.
+// recoverOnce follows the runbook: after a refusal that the loss explains, it repeats the command with the option for that loss.
 func (r *lossRun) recoverOnce(name string, timeout time.Duration) error {
 	options := servertest.RecoverOptions{Name: name, AcceptsDataLoss: true, Timeout: cmp.Or(timeout, 2*time.Minute)}
+	if name == topology.GlobalName {
+		options.DestroyedRegions = r.lostRegions
+	}
+	err := r.runRecovery(options)
+	switch {
+	case err == nil || !strings.Contains(err.Error(), "transactions cannot be kept whole"):
+		return err
+	case r.allowed.exceedsTolerance:
+		options.AcceptsPartialTransactions, r.allowed.acceptsPartialTransactions = true, true
+	case len(r.lostNodes) < r.servers.NodesPerRegion:
+		// The groups with a quorum commit until they are fenced.
+		options.IsWholeRegion = true
+		defer func() { r.allowed.until = time.Now().Add(protocol.MaxPartitionedWriteDuration) }()
+	default:
+		r.t.Errorf("the recovery refused a loss within tolerated_losses: %v", err)
+		return err
+	}
+	return r.runRecovery(options)
+}
+
+// runRecovery adds the output of the command to r.allowed.
+func (r *lossRun) runRecovery(options servertest.RecoverOptions) error {
 	output, err := r.servers.Recover(r.t.Context(), r.getOperatorNode(), options)
-	r.t.Logf("%v: the recovery of %s returned %v after:\n%s", time.Now(), name, err, output)
-	if timestamps := timestampPattern.FindAllString(output, -1); len(timestamps) > 0 {
-		through, _ := time.Parse(time.RFC3339Nano, slices.Min(timestamps))
-		r.allowed.completeThrough[name] = through
+	r.t.Logf("%v: the recovery of %s returned %v after:\n%s", time.Now(), options.Name, err, output)
+	timestamps := timestampPattern.FindAllString(otherRegionPattern.ReplaceAllString(output, ""), -1)
+	if match := keptThroughPattern.FindStringSubmatch(output); match != nil {
+		timestamps = match[1:]
 	}
-	if match := partialCountPattern.FindStringSubmatch(output); match != nil {
-		partialCount, _ := strconv.Atoi(match[1])
-		r.allowed.partialCount += partialCount
+	if len(timestamps) > 0 {
+		r.allowed.completeThrough[options.Name], _ = time.Parse(time.RFC3339Nano, slices.Min(timestamps))
 	}
-	if r.laggingNode != 0 && unknownCountPattern.MatchString(output) {
-		r.allowed.isCountUnknown = true
-	}
-	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.allowed.isCountUnknown {
-		if !strings.Contains(output, "Index entries repaired: 0.") {
-			r.t.Error("the indexes needed a repair, although no transaction is partial")
-		}
+	hasRepaired := strings.Contains(output, "Index entries repaired") && !strings.Contains(output, "Index entries repaired: 0.")
+	if hasRepaired && !r.allowed.acceptsPartialTransactions {
+		r.t.Error("the indexes needed a repair, although no transaction is partial")
 	}
 	return err
 }

@@ -50,6 +50,8 @@ type lossTransaction struct {
 	// acknowledgedAt is zero unless the client saw the commit succeed.
 	acknowledgedAt time.Time
 	hasFailed      bool
+	// isRegionDurable stands for commit_durability = 'region'.
+	isRegionDurable bool
 }
 
 // isProbe reports whether t is too small to be a bulk transaction, and conflicts with no other.
@@ -99,9 +101,11 @@ func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 		w.runTransaction(connection, w.newTransaction(insertedRow{table: "probes", region: region}))
 	})
 	receipt, event := insertedRow{table: "receipts", region: region}, insertedRow{table: "events", region: region}
-	w.startClient(node, 0, func(connection *pgx.Conn, _ *rand.Rand) {
+	w.startClient(node, 0, func(connection *pgx.Conn, random *rand.Rand) {
 		w.readLatestRow(connection, node, region)
-		w.runTransaction(connection, w.newTransaction(receipt, event))
+		transaction := w.newTransaction(receipt, event)
+		transaction.isRegionDurable = random.IntN(3) == 0
+		w.runTransaction(connection, transaction)
 	})
 	homes := append(slices.Clone(w.cluster.Regions), topology.GlobalName)
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == region })
@@ -178,6 +182,9 @@ func (w *lossWorkload) newTransaction(rows ...insertedRow) *lossTransaction {
 func (w *lossWorkload) runTransaction(connection *pgx.Conn, transaction *lossTransaction) {
 	err := pgx.BeginFunc(w.ctx, connection, func(tx pgx.Tx) error {
 		var batch pgx.Batch
+		if transaction.isRegionDurable {
+			batch.Queue("SET LOCAL commit_durability = 'region'")
+		}
 		for _, row := range transaction.rows {
 			if row.table != "events" {
 				batch.Queue("INSERT INTO "+row.table+" VALUES ($1, $2)", row.region, row.id)
@@ -207,21 +214,33 @@ func (w *lossWorkload) runTransaction(connection *pgx.Conn, transaction *lossTra
 
 // allowedLoss is what the recoveries have reported.
 type allowedLoss struct {
-	// A commit may be lost in a home of completeThrough if it was acknowledged after that time and before until.
+	// A commit in the log of a home of completeThrough may be lost if it was acknowledged after that time and before until.
 	completeThrough map[string]time.Time
 	until           time.Time
-	partialCount    int
-	// isCountUnknown is set if a copy was cut off before the loss, and a recovery has said that partialCount is incomplete.
-	isCountUnknown bool
+	// exceedsTolerance is set if more regions are lost than their tolerated_losses.
+	exceedsTolerance bool
+	// acceptsPartialTransactions is set if a recovery has then refused, and was repeated with that option.
+	acceptsPartialTransactions bool
 }
 
-// mayLoseRow reports whether transaction was in progress between the reported timestamp of row's source and the loss.
-func (w *lossWorkload) mayLoseRow(transaction *lossTransaction, row insertedRow, allowed *allowedLoss) bool {
+// mayLoseTransaction reports whether a recovery may discard the whole of transaction.
+func (w *lossWorkload) mayLoseTransaction(transaction *lossTransaction, allowed *allowedLoss) bool {
+	isGlobal := len(transaction.rows) > 2
 	// drawOptions makes bulk transactions, which commit in the global log, on even seeds.
-	mayBeGlobal := len(transaction.rows) > 2 || !transaction.isProbe() && w.cluster.Seed%2 == 0
-	return allowed.covers(transaction, row.region) || mayBeGlobal && allowed.covers(transaction, topology.GlobalName)
+	mayBeGlobal := isGlobal || !transaction.isProbe() && w.cluster.Seed%2 == 0
+	if mayBeGlobal && allowed.covers(transaction, topology.GlobalName) {
+		return true
+	}
+	isExported := isGlobal || transaction.isRegionDurable && !allowed.exceedsTolerance
+	return !isExported && allowed.covers(transaction, transaction.rows[0].region)
 }
 
+// mayLoseRow reports whether a recovery may keep transaction without row.
+func (w *lossWorkload) mayLoseRow(transaction *lossTransaction, row insertedRow, allowed *allowedLoss) bool {
+	return allowed.acceptsPartialTransactions && (allowed.covers(transaction, row.region) || w.mayLoseTransaction(transaction, allowed))
+}
+
+// covers reports whether transaction was in progress between the reported timestamp of home and the loss.
 func (l *allowedLoss) covers(transaction *lossTransaction, home string) bool {
 	through, isRecovered := l.completeThrough[home]
 	if transaction.acknowledgedAt.IsZero() {
@@ -256,9 +275,6 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 	}
 	t.Logf("node %d: of %d transactions, %d acknowledged ones lack rows, and %d are partial",
 		node, len(w.transactions), lostCount, partialCount)
-	if partialCount > allowed.partialCount && !allowed.isCountUnknown {
-		t.Errorf("%d transactions are partial, but the recovery reported %d", partialCount, allowed.partialCount)
-	}
 	for row, read := range w.missedRows {
 		if isStored[fmt.Sprint(row)] {
 			t.Errorf("a fresh read on %s missed the acknowledged row %v", read, row)
@@ -269,12 +285,8 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 	w.checkTotals(connection, allowed)
 }
 
-// checkTotals lets each total differ from its events by no more than the transactions that it may have lost.
+// checkTotals lets each total differ from its events by no more than the transactions that may be partial.
 func (w *lossWorkload) checkTotals(connection *pgx.Conn, allowed *allowedLoss) {
-	if !allowed.isCountUnknown {
-		servertest.WaitUntilTrue(w.t, connection, 0,
-			"SELECT abs((SELECT sum(amount) FROM totals) - count(*)) <= 2 * $1 FROM events", allowed.partialCount)
-	}
 	tolerances := map[insertedRow]int{}
 	for _, transaction := range w.transactions {
 		for _, row := range transaction.rows {
@@ -301,7 +313,7 @@ func (w *lossWorkload) checkTransaction(transaction *lossTransaction, missing []
 	if transaction.hasFailed && len(missing) < len(transaction.rows) {
 		w.t.Errorf("transaction %v failed, but has stored rows", transaction.rows)
 	}
-	if transaction.acknowledgedAt.IsZero() && len(missing) == len(transaction.rows) {
+	if len(missing) == len(transaction.rows) && (transaction.acknowledgedAt.IsZero() || w.mayLoseTransaction(transaction, allowed)) {
 		return
 	}
 	for _, row := range missing {
