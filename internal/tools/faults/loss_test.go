@@ -301,6 +301,7 @@ func (r *lossRun) replaceKilledRegion() {
 
 func (r *lossRun) loseGlobalQuorum() {
 	r.lostRegions, r.allowed.exceedsTolerance = r.regions[:len(r.regions)/2+1], true
+	r.workload.hasLostMostRegions.Store(true)
 	lost := r.listNodes(r.lostRegions...)
 	disks := r.loseNodes(lost)
 	r.recoverWithInterruptions(topology.GlobalName)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +65,8 @@ type lossWorkload struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	clients sync.WaitGroup
+	// hasLostMostRegions allows the refusal of region-durable commits, which need three regions.
+	hasLostMostRegions atomic.Bool
 
 	mutex        sync.Mutex
 	transactions []*lossTransaction
@@ -205,7 +208,8 @@ func (w *lossWorkload) runTransaction(connection *pgx.Conn, transaction *lossTra
 			w.latestRows[row.region] = row
 		}
 	case code == "" || code == pgerrcode.StatementCompletionUnknown || pgerrcode.IsOperatorIntervention(code):
-	case code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code):
+	case code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code),
+		code == pgerrcode.ObjectNotInPrerequisiteState && transaction.isRegionDurable && w.hasLostMostRegions.Load():
 		transaction.hasFailed = true
 	default:
 		w.t.Errorf("transaction %v: %v", transaction.rows, err)

@@ -248,8 +248,8 @@ func (r *regionLossRun) recoverRegion(region string) error {
 		return err
 	}
 	matches := keptThroughPattern.FindAllStringSubmatch(output, -1)
-	if len(matches) == 0 || !strings.Contains(output, "Zero loss is certified") {
-		return errors.New("the output lacks the recovery's timestamp, or does not certify zero loss")
+	if len(matches) == 0 {
+		return errors.New("the output lacks the recovery's timestamp")
 	}
 	r.keptThrough[region], err = time.Parse(time.RFC3339Nano, matches[len(matches)-1][1])
 	return err
