@@ -85,12 +85,22 @@ func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, ru
 // findLastWrite returns a timestamp at or above every write in the surviving logs of region.
 func (nodes survey) findLastWrite(view *topology.Topology, region kv.RegionID) (last hlc.Timestamp) {
 	for _, group := range listGroups(view, region, false) {
-		if !nodes.hasLeader(group, hlc.MaxTimestamp) {
-			return hlc.MaxTimestamp // Its voters and witnesses can have entries that no replica has applied.
+		if !nodes.hasLeader(group, hlc.MaxTimestamp) && nodes.hasUnappliedEntries(group) {
+			return hlc.MaxTimestamp
 		}
 		for _, node := range nodes {
 			last = max(last, node.Replicas[group].LastWrite)
 		}
 	}
 	return last
+}
+
+// hasUnappliedEntries reports whether a voter or a witness of group has an entry that no replica has applied.
+func (nodes survey) hasUnappliedEntries(group kv.GroupID) bool {
+	var lastIndex, appliedIndex uint64
+	for _, node := range nodes {
+		lastIndex = max(lastIndex, node.Replicas[group].LastIndex, node.Logs[group].GetLastRange().LastIndex)
+		appliedIndex = max(appliedIndex, node.Replicas[group].AppliedIndex)
+	}
+	return lastIndex > appliedIndex
 }

@@ -80,7 +80,8 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 	})
 }
 
-// After a restart, the rows of a read replica are ahead of its log position, by a different amount on each.
+// The rows of a read replica without synced entries, as after an upgrade or a snapshot, are ahead of its log position,
+// by a different amount on each.
 func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 	// Goroutine order is not seeded, and a single run occasionally passes even without the rule.
 	const runCount = 3
@@ -112,6 +113,11 @@ func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 		savedCount, _ := slices.BinarySearch(commitBounds, getState(ahead).FlushedThrough)
 		testutil.RequireNoError(t, ahead.Flush())
 		cluster.Kill(cluster.ListNodes()...)
+		for _, node := range survivors {
+			disk := cluster.CopyDisk(node)
+			testutil.RequireNoError(t, disk.RemoveAll(disk.PathJoin(servertest.DataDirectory, "witness")))
+			cluster.ReplaceDisk(node, disk)
+		}
 		cluster.Restart(survivors...)
 		waitUntilJoined(t, cluster, survivors...)
 		requireOutput(t, cluster, 6, destroyOthers(cluster, survivors...), "the read replica on node")

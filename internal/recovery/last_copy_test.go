@@ -195,3 +195,17 @@ func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
 		servertest.Execute(t, connection, dropRegion)
 	})
 }
+
+func TestS20OldCopiesStayUntilTheNewGroupsAreExported(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createOrders)
+		stopExport(cluster, findGroup(t, connection, "orders")+1)
+		wipeAndRestart(t, cluster, 3)
+		_, err := cluster.Recover(t.Context(), 1, acceptLoss("eu-west"))
+		testutil.ExpectError(t, err, "witnesses")
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 2, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, connection, hasAllOrders)
+	})
+}

@@ -52,6 +52,30 @@ func TestS21DestroyedRegionKeepsNothingThatUsedALostEntry(t *testing.T) {
 	})
 }
 
+// All nodes crash before their stores have the statements, and only the global voters stay down.
+func TestX4RestartedSurvivorsKeepTheSchemaOfTheirRows(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{NodesPerRegion: 5}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(11)
+		servertest.Execute(t, connection, `CREATE TYPE state AS ENUM ('new');
+			CREATE TABLE orders (id int PRIMARY KEY, total int, state state) WITH (home_region = 'eu-west');
+			CREATE INDEX totals ON orders (total)`)
+		survivors := servertest.QueryValue[[]kv.NodeID](t, connection,
+			"SELECT array_agg(node_id ORDER BY node_id DESC) FROM regionsql.replicas WHERE group_id = 1 AND role = 'read_replica'")
+		for _, statement := range []string{
+			"DROP INDEX totals", "ALTER TYPE state ADD VALUE 'cancelled'", "INSERT INTO orders VALUES (2, 20, 'cancelled')",
+		} {
+			servertest.Execute(t, connection, statement)
+		}
+		time.Sleep(time.Second)
+		cluster.Kill(cluster.ListNodes()...)
+		cluster.Restart(survivors...)
+		waitUntilJoined(t, cluster, survivors...)
+		requireOutput(t, cluster, survivors[0], acceptLoss("global"), "Recovered")
+		servertest.WaitUntilTrue(t, cluster.Connect(survivors[0]), 30*time.Second,
+			"SELECT state::text = 'cancelled' FROM orders WHERE total = 20")
+	})
+}
+
 func TestS21LossOfAMajorityUnderLoadKeepsNoCommitInPart(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		servertest.Execute(t, cluster.Connect(1), `CREATE TABLE east (id int PRIMARY KEY);
@@ -119,6 +143,18 @@ func TestS21NewTableDoesNotInheritTheRowsOfALostTable(t *testing.T) {
 		recoverPartially(t, cluster)
 		servertest.Execute(t, connection, "CREATE TABLE notes"+columns)
 		expectTrue(t, connection, "SELECT count(*) = 0 FROM notes")
+	})
+}
+
+func TestS21NewColumnDoesNotInheritTheValuesOfALostColumn(t *testing.T) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1)")
+		loseGlobalEntries(t, cluster, "ALTER TABLE users ADD secret text", "UPDATE users SET secret = 'secret'")
+		recoverPartially(t, cluster)
+		servertest.Execute(t, connection, "ALTER TABLE users ADD note text")
+		expectTrue(t, connection, "SELECT note IS NULL FROM users",
+			"SELECT attnum > 1 + 32 FROM pg_attribute WHERE attrelid = 'users'::regclass AND attname = 'note'")
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 )
 
@@ -67,7 +68,8 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 	if err := ctxtime.Sleep(ctx, protocol.ReadLeaseDuration); err != nil {
 		return err
 	}
-	plan.groups = listGroups(s.Registry.Get(), plan.Region, true)
+	view := s.Registry.Get()
+	plan.groups = placement.AddMovePartners(view, listGroups(view, plan.Region, true))
 	return s.completeLogs(ctx, plan.nodes, plan.groups)
 }
 

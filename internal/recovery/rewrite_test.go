@@ -87,3 +87,15 @@ func TestS20RewriteThatIsDueDuringThePlanIsRolledBack(t *testing.T) {
 		expectTrue(t, connection, hasAllOrders)
 	})
 }
+
+func TestS20RewriteThatWasNotExportedIsRefused(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createOrders)
+		setExportPolicy(t, cluster, "eu-west", "replicated", 0)
+		stopExport(cluster, findGroup(t, connection, "orders"))
+		servertest.Execute(t, connection, "ALTER TABLE orders ALTER total TYPE numeric")
+		wipeAndRestart(t, cluster, 3)
+		requireRefusal(t, cluster, 1, acceptLoss("eu-west"), "global commits depend", "orders may have been altered")
+	})
+}

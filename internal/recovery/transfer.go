@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -173,8 +174,11 @@ func (s *Service) sendMoveStep(ctx context.Context, planned topology.Move, outgo
 		attempt := outgoing
 		attempt.Position = protocol.MovePosition{Move: planned.ID, Time: s.Host.Clock.Now()}
 		response, err := s.Host.Router.CallLeader(ctx, &attempt)
-		if err != nil || response.Status == protocol.OK {
-			return err
+		if err != nil {
+			return fmt.Errorf("the new group %d has no leader, or its witnesses lag: %w", planned.Target, err)
+		}
+		if response.Status == protocol.OK {
+			return nil
 		}
 	}
 }

@@ -25,6 +25,8 @@ type LogState struct {
 	IsApplied bool
 	// LeaderTerm is the latest term with a known leader. LastTerm is that of the end of the Raft log, or zero.
 	LeaderTerm, LastTerm uint64
+	// LastIndex is that of the end of the Raft log, or zero.
+	LastIndex uint64
 	// IdleDuration is the time since the replica last received an entry or a closed timestamp.
 	IdleDuration time.Duration
 }
@@ -45,7 +47,7 @@ func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
 			log = g.member.log
 		}
 		if log != nil {
-			state.LastTerm = log.getEnd().term
+			state.LastTerm, state.LastIndex = log.getEnd().term, log.getLastIndex()
 		}
 		states[id] = state
 	}

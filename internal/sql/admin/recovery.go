@@ -111,7 +111,7 @@ func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 	case r.AcceptsDataLoss:
 		err = r.rebuildGroups(ctx, editor, plan)
 	default:
-		r.reportPlan(plan)
+		r.reportPlan(ctx, plan)
 		r.Report(planOnlyMessage)
 	}
 	if err != nil || !r.AcceptsDataLoss {
@@ -170,7 +170,7 @@ func (r *Recovery) checkRefusals(plan *recovery.RegionPlan) error {
 func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan) error {
 	// A fence is permanent, so these checks precede it.
 	if err := cmp.Or(plan.PreconditionError, r.checkRefusals(plan)); err != nil {
-		r.reportPlan(plan)
+		r.reportPlan(ctx, plan)
 		return err
 	}
 	if err := editor.RollBackChanges(ctx); err != nil {
@@ -186,7 +186,7 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 			if r.catalog, r.layouts, err = editor.ListTables(ctx); err != nil {
 				return err
 			}
-			r.reportPlan(plan)
+			r.reportPlan(ctx, plan)
 			return r.checkRefusals(plan)
 		},
 		LoadRows: func(ctx context.Context, importer *recovery.Importer) error {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,10 +35,11 @@ func (r *Recovery) formatCompleteThrough(timestamp hlc.Timestamp) string {
 	return recovery.FormatTimestamp(timestamp.Add(-r.Service.Host.Clock.MaxOffset()))
 }
 
-func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
+func (r *Recovery) reportPlan(ctx context.Context, plan *recovery.RegionPlan) {
 	r.reportSources(plan)
 	switch refusals := r.listRefusals(plan); {
 	case len(refusals) > 0:
+		r.reportAlteredTables(ctx, plan)
 		r.reportRefusals(plan, refusals)
 	case plan.IsWholeRegion && plan.Timestamp != hlc.MaxTimestamp:
 		r.Report(fmt.Sprintf("Region %s keeps its local commits through %s, and every global commit.",
@@ -73,6 +75,21 @@ func (r *Recovery) reportZeroLoss(plan *recovery.RegionPlan) {
 		r.Report(fmt.Sprintf("Zero loss is not certified: %s.", plan.ZeroLossDoubt))
 	} else {
 		r.Report("Zero loss is certified: every acknowledged commit with commit_durability = 'region' is kept.")
+	}
+}
+
+// reportAlteredTables names the tables whose source may lack a published rewrite.
+func (r *Recovery) reportAlteredTables(ctx context.Context, plan *recovery.RegionPlan) {
+	for _, layout := range r.layouts {
+		alteredAt, err := r.Service.Host.GetGlobalWriteTimestamp(ctx, layout.Table.GetKey())
+		mayEndEarlier := func(part recovery.Part) bool {
+			isUsed := part.Kind != recovery.EmptyGroup && part.CompleteThrough > r.getBackupTimestamp(layout)
+			return isUsed && (part.IsUnexported || len(plan.Refusals) > 0) && (err != nil || part.CompleteThrough < alteredAt)
+		}
+		if slices.ContainsFunc(r.listParts(plan, layout.Primary()), mayEndEarlier) {
+			r.Report(fmt.Sprintf("Warning: table %s may have been altered after its source ends. It then lacks the rewritten rows.",
+				r.catalog.GetFullName(layout.Table)))
+		}
 	}
 }
 
