@@ -38,6 +38,7 @@ func runStallableCluster(t *testing.T, export string, test func(*testing.T, stal
 	synctest.Test(t, func(t *testing.T) {
 		options := servertest.Options{NodesPerRegion: 1, Export: export, Configure: func(_ kv.NodeID, config *server.Config) {
 			config.StandbyMemoryBytes = standbyMemoryBytes
+			config.TransactionMemoryBytes = 64 << 10 // 2,000 rows make a bulk transaction.
 		}}
 		c := stallableCluster{Cluster: startCluster(t, options, placement.Policy{DisableBalancing: true}), t: t}
 		c.connection = c.Connect(2)
@@ -93,6 +94,9 @@ func TestX3StandbyStoresNothingWhileAnotherGroupStalls(t *testing.T) {
 		lastIndex := c.GetServer(2).Placement().BuildReport().FindReplica(group.ID).AppliedIndex
 		servertest.Execute(t, c.connection, "INSERT INTO stock VALUES (2, 'above the frontier')")
 		waitForStoredText(t, c.Cluster, 2, group.ID, "above the frontier")
+		servertest.Execute(t, c.connection, "SELECT regionsql.set_region('us-west', NULL, 0)")
+		servertest.Execute(t, c.connection, "INSERT INTO stock SELECT generate_series(1001, 3000), 'above, in bulk'")
+		waitForStoredText(t, c.Cluster, 2, group.ID, "above, in bulk")
 		for range 2 {
 			time.Sleep(2 * time.Second)
 			if !hasStoredText(t, c.Cluster, standby, group.ID, "below") || hasStoredText(t, c.Cluster, standby, group.ID, "above") {
@@ -255,11 +259,14 @@ func TestX2DirectoryNamesTheTargetOnlyOnceTheFrontierHasPassedTheMove(t *testing
 		servertest.Execute(t, c.connection, "INSERT INTO orders VALUES (1, 'moved row')")
 		source := findGroup(t, c.Cluster, c.connection, "orders")
 		waitForStoredText(t, c.Cluster, source.Standbys[0], source.ID, "moved row")
-		c.stallFrontier()
+		c.Kill(c.stalledVoters...)
 		target := kv.GroupID(servertest.QueryValue[int](t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
 		registry := c.GetServer(2).Placement().Registry
 		waitForStoredText(t, c.Cluster, registry.Get().Groups[target].Voters[0], target, "moved row")
 		time.Sleep(time.Second)
+		if directory := registry.Get().Directory; !slices.ContainsFunc(directory, func(entry topology.DirectoryEntry) bool { return entry.Group == target }) {
+			t.Fatalf("the range has not been handed over: %v", directory)
+		}
 		if entries := registry.Get().Partitions[source.Partition].Entries; len(entries) != 1 {
 			t.Errorf("the directory has %v before the frontier has passed the move", entries)
 		}
@@ -276,8 +283,7 @@ func TestX2DirectoryNamesTheTargetOnlyOnceTheFrontierHasPassedTheMove(t *testing
 func TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero(t *testing.T) {
 	runStallableCluster(t, "replicated", func(t *testing.T, c stallableCluster) {
 		partition := findGroup(t, c.Cluster, c.connection, "orders").Partition
-		c.stallFrontier()
-		servertest.Execute(t, c.connection, "INSERT INTO orders VALUES (1); INSERT INTO east VALUES (1)")
+		c.Kill(c.stalledVoters...) // The move must precede the pins of stalled replicas, for which it would wait.
 		servertest.Execute(t, c.connection, "SELECT regionsql.move_range('orders', 1)")
 		servertest.WaitUntil(t, 5*time.Second, func() error {
 			if moves := c.GetServer(2).Placement().Registry.Get().Partitions[partition].Moves; len(moves) > 0 {
@@ -285,6 +291,8 @@ func TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero(t *t
 			}
 			return nil
 		})
+
+		servertest.Execute(t, c.connection, "INSERT INTO orders SELECT generate_series(1, 2000); INSERT INTO east VALUES (1)")
 
 		const crossRegionWrite = "INSERT INTO stock VALUES (2); INSERT INTO east VALUES (2)"
 		if _, err := c.connection.Exec(t.Context(), crossRegionWrite); servertest.GetSQLState(err) != pgerror.RegionUnavailable {
