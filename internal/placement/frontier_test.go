@@ -58,6 +58,13 @@ func (c stallableCluster) stallFrontier() {
 		"SELECT count(*) = 1 FROM regionsql.problems WHERE kind = 'export_stalled' AND message LIKE '%us-west%'")
 }
 
+// moveOrdersDuringAStall stalls the frontier before the move's first step. After a longer stall, the hand-over would
+// wait for the pins of the stalled replicas.
+func (c stallableCluster) moveOrdersDuringAStall() (target kv.GroupID) {
+	defer c.Kill(c.stalledVoters...)
+	return kv.GroupID(servertest.QueryValue[int](c.t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
+}
+
 // hasStoredText reports whether a row in node's store of group contains text.
 func hasStoredText(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, group kv.GroupID, text string) (isFound bool) {
 	store := cluster.GetServer(node).Placement().Host.Engine.Group(group)
@@ -259,8 +266,7 @@ func TestX2DirectoryNamesTheTargetOnlyOnceTheFrontierHasPassedTheMove(t *testing
 		servertest.Execute(t, c.connection, "INSERT INTO orders VALUES (1, 'moved row')")
 		source := findGroup(t, c.Cluster, c.connection, "orders")
 		waitForStoredText(t, c.Cluster, source.Standbys[0], source.ID, "moved row")
-		c.Kill(c.stalledVoters...)
-		target := kv.GroupID(servertest.QueryValue[int](t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
+		target := c.moveOrdersDuringAStall()
 		registry := c.GetServer(2).Placement().Registry
 		waitForStoredText(t, c.Cluster, registry.Get().Groups[target].Voters[0], target, "moved row")
 		time.Sleep(time.Second)
@@ -283,8 +289,7 @@ func TestX2DirectoryNamesTheTargetOnlyOnceTheFrontierHasPassedTheMove(t *testing
 func TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero(t *testing.T) {
 	runStallableCluster(t, "replicated", func(t *testing.T, c stallableCluster) {
 		partition := findGroup(t, c.Cluster, c.connection, "orders").Partition
-		c.Kill(c.stalledVoters...) // The move must precede the pins of stalled replicas, for which it would wait.
-		servertest.Execute(t, c.connection, "SELECT regionsql.move_range('orders', 1)")
+		c.moveOrdersDuringAStall()
 		servertest.WaitUntil(t, 5*time.Second, func() error {
 			if moves := c.GetServer(2).Placement().Registry.Get().Partitions[partition].Moves; len(moves) > 0 {
 				return fmt.Errorf("the moves %v have not finished", moves)
