@@ -17,8 +17,8 @@ import (
 
 // addExportFlags declares --export and --tolerated-losses. An omitted flag leaves its field of settings zero.
 func addExportFlags(flags *pflag.FlagSet, settings *placement.ExportSettings) {
-	flags.Func("export", "the tables that survive the loss of their region, `replicated|all`: "+
-		"all also copies those with read_replicas = 0 to other regions (initially replicated)",
+	flags.Func("export", "which `tables` survive the loss of their region: replicated (initially), or all, "+
+		"which also copies those with read_replicas = 0 to other regions",
 		func(value string) error {
 			settings.Export = value
 			_, err := topology.ParseExportSetting(value)
@@ -48,7 +48,15 @@ func newRegionSetCommand(options *nodeOptions) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.useConnection(command.Context(), func(ctx context.Context, connection *pgx.Conn) error {
-				return setRegion(ctx, connection, arguments[0], settings, command.OutOrStdout())
+				_, err := connection.Exec(ctx, "SELECT regionsql.set_region($1, nullif($2, ''), $3)",
+					arguments[0], settings.Export, settings.ToleratedLosses)
+				if err != nil {
+					return err
+				}
+				if err := waitForExportSettings(ctx, connection, arguments[0], settings, command.OutOrStdout()); err != nil {
+					return fmt.Errorf("the settings are stored, but may not be in effect yet; see regionsql region list: %w", err)
+				}
+				return nil
 			})
 		},
 	}
@@ -57,14 +65,9 @@ func newRegionSetCommand(options *nodeOptions) *cobra.Command {
 	return command
 }
 
-func setRegion(
+func waitForExportSettings(
 	ctx context.Context, connection *pgx.Conn, name string, settings placement.ExportSettings, output io.Writer,
 ) error {
-	_, err := connection.Exec(ctx, "SELECT regionsql.set_region($1, nullif($2, ''), $3)",
-		name, settings.Export, settings.ToleratedLosses)
-	if err != nil {
-		return err
-	}
 	const query = "SELECT export, tolerated_losses, enforced_losses, unexported_group_count " +
 		"FROM regionsql.regions WHERE region = $1"
 	for isFirstPoll := true; ; isFirstPoll = false {

@@ -39,6 +39,8 @@ func TestRegionCommandsRecoverAWipedRegion(t *testing.T) {
 	})
 	executeSQL(t, "SELECT 1 / count(*) FROM t") // Division by zero if the row was lost.
 
+	expectOutput("region set West --export all --tolerated-losses 1", "has export = all and tolerated losses = 1")
+	executeSQL(t, "SELECT 1 / count(*) FROM regionsql.witnesses WHERE state = 'reporting'")
 	expectOutput("region add north", "once it has 1 node;")
 	expectOutput("region list", "waiting for nodes")
 	expectOutput("region drop north", "Dropped region north")

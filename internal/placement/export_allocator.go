@@ -88,14 +88,19 @@ func (a *allocator) chooseStandbys(group *topology.Group, stuck []kv.NodeID) []k
 		if regionCount, _ := countNeighbours(node, chosen); regionCount > 0 {
 			return nil
 		}
-		index := slices.Index(group.Standbys, node.ID)
+		index, isReadReplica, rotation := slices.Index(group.Standbys, node.ID), slices.Contains(group.ReadReplicas, node.ID), 0
+		if isReadReplica {
+			// The role adds no weight to a read replica, so all homes would otherwise choose the same region.
+			rotation = (int(node.Region) - int(group.Partition.Home) + len(a.view.Regions)) % len(a.view.Regions)
+		}
 		return []int{
 			rankTrueFirst(!slices.Contains(stuck, node.ID)),
-			rankTrueFirst(slices.Contains(group.ReadReplicas, node.ID) && index < count),
+			rankTrueFirst(isReadReplica && index < count),
 			rankTrueFirst(index >= 0),
 			index,
 			rankTrueFirst(slices.Contains(group.Witnesses, node.ID)),
 			a.distanceRanks[node.Region],
+			rotation,
 		}
 	})
 }

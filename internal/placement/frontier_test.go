@@ -61,6 +61,9 @@ func (c stallableCluster) stallFrontier() {
 // moveOrdersDuringAStall stalls the frontier before the move's first step. After a longer stall, the hand-over would
 // wait for the pins of the stalled replicas.
 func (c stallableCluster) moveOrdersDuringAStall() (target kv.GroupID) {
+	for _, id := range c.stalledVoters {
+		servertest.Execute(c.t, c.connection, "SELECT regionsql.drain_node($1, true)", id) // The target gets other voters.
+	}
 	defer c.Kill(c.stalledVoters...)
 	return kv.GroupID(servertest.QueryValue[int](c.t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
 }

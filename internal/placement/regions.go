@@ -59,7 +59,7 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeve
 			return planRegionRemoval(view, region, state, reports), nil
 		})
 	}
-	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
+	// A participant of a direct commit of release 0.3.0 aborts if the groups that know its outcome have retired (S14).
 	for !wasNeverOpened && c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
@@ -86,36 +86,13 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 	})
 }
 
-// mayHaveLastCopy reports whether region has a read replica of a group without a leader, or one that may be newer
-// than those of all other regions (S20).
+// mayHaveLastCopy reports whether region has a read replica of a group without a leader (S20).
 func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
-		isNeeded := func(node kv.NodeID) bool {
-			return reports.FindLeader(group.ID) == 0 || reports.mayHaveNewestReadReplica(view, group, node)
-		}
-		return !hasVotersIn(group, region) && slices.ContainsFunc(listRegionReplicas(view, group, region), isNeeded)
+		return !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0 &&
+			reports.FindLeader(group.ID) == 0
 	})
-}
-
-// mayHaveNewestReadReplica is false if no other region has a read replica of group. A replica whose lag is unknown may
-// be current, unless its node is being decommissioned.
-func (r Reports) mayHaveNewestReadReplica(view *topology.Topology, group *topology.Group, node kv.NodeID) bool {
-	findReplica := func(node kv.NodeID) (replica ReplicaReport) {
-		if r[node] != nil {
-			replica = r[node].FindReplica(group.ID)
-		}
-		return replica
-	}
-	own := findReplica(node)
-	others := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(other kv.NodeID) bool {
-		return view.Nodes[other].Region == view.Nodes[node].Region
-	})
-	isAsNew := func(other kv.NodeID) bool {
-		replica := findReplica(other)
-		return replica.isCurrent() || own.HasClosed && replica.HasClosed && replica.ClosedLag <= own.ClosedLag
-	}
-	return len(others) > 0 && !slices.ContainsFunc(others, isAsNew) && (own.HasClosed || !view.Nodes[node].IsLeaving())
 }
 
 func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID) bool {

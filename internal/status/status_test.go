@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,10 +43,15 @@ func TestSnapshotMeasuresTheClusterAndSurvivesIsolation(t *testing.T) {
 			config.Clock.SetSkew(time.Duration(id) * 10 * time.Millisecond)
 		}})
 		servertest.Execute(t, cluster.Connect(1), "CREATE TABLE items (id int PRIMARY KEY)")
+		servertest.Execute(t, cluster.Connect(2), "CREATE TABLE orders (id int PRIMARY KEY) WITH (read_replicas = 0)")
 		time.Sleep(10 * time.Second)
 		snapshot := fetchSnapshot(t, cluster, "root:secret@node3")
 		expectNear(t, "the round trip", snapshot.Regions[0].RoundTripsMS["us-west"], 80, 5)
 		expectNear(t, "the lag of a read replica", snapshot.Regions[1].ClosedLagsMS["us-east"], 150, 110)
+		expectNear(t, "the export lag", *snapshot.Regions[0].Export.LagMS, 300, 150)
+		if east := snapshot.Regions[0]; east.Export.EnforcedLosses != 1 || !slices.Equal(east.ExcludedTables, []string{"defaultdb.public.orders"}) {
+			t.Errorf("us-east is %+v, expected one enforced loss and the excluded table orders", east)
+		}
 		expectNear(t, "the clock offset of node 1", *snapshot.Nodes[0].Activity.ClockOffsetMS, -20, 3)
 		if totals := snapshot.Nodes[0].Activity.SQL; totals.ConnectionCount != 1 || totals.CommitCount != 1 || totals.StatementCount != 1 {
 			t.Errorf("node 1 has the totals %+v, expected one connection, commit and statement", totals)

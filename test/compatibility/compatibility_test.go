@@ -77,6 +77,8 @@ func checkContents(t *testing.T, cluster *servertest.Cluster) {
 	for _, query := range expectedTrueQueries {
 		servertest.WaitUntilTrue(t, connection, 0, query)
 	}
+	servertest.WaitUntilTrue(t, connection, 10*time.Second,
+		"SELECT array_agg(enforced_losses) = '{0,1}' AND sum(unexported_group_count) = 0 FROM regionsql.regions")
 	clerk, err := cluster.TryConnectAs(t.Context(), 1, "clerk", "till")
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, clerk.Close(t.Context()))
