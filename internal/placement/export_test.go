@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -225,5 +226,20 @@ func TestEnforcedLossesFollowTheNumberOfRegions(t *testing.T) {
 			t.Errorf("after the drop the standbys are %v, expected node %d", group.Standbys, added)
 		}
 		servertest.WaitUntilTrue(t, connection, 5*time.Second, hasLosses, "{0,1}")
+	})
+}
+
+func TestDrainOfTheLastWitnessIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{Regions: fiveRegions, NodesPerRegion: 2, ToleratedLosses: new(2)}, placement.Policy{})
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, westSchema)
+		witnesses := findGroup(t, cluster, connection, "stock").Witnesses
+		cluster.Kill(witnesses[0])
+		servertest.Execute(t, connection, "SELECT regionsql.drain_node($1)", witnesses[1])
+		_, err := connection.Exec(t.Context(), "SELECT regionsql.drain_node($1)", witnesses[2])
+		if !strings.Contains(fmt.Sprint(err), "its cross-region commits need 2") {
+			t.Errorf("the drain of a third witness returned %v", err)
+		}
 	})
 }

@@ -22,6 +22,8 @@ try {
   await waitForText("#health.healthy", "3 of 3 nodes ready");
   await waitForText("#round-trips td", /\d m?s$/, 6);
   await waitForText("#lags td", /\d m?s$/, 6);
+  await waitForText("#exports td", "1 of 1", 3);
+  await waitForText("#exports td", /\d m?s$/);
   await waitForText("#nodes td:nth-child(6)", /\d m?s$/, 3);
   await waitForText("#throughput figcaption", /us-east [1-9]/);
   for (const chart of ["#throughput", "#median", "#tail"]) {
