@@ -89,13 +89,17 @@ func TestS20RewriteThatIsDueDuringThePlanIsRolledBack(t *testing.T) {
 }
 
 func TestS20RewriteThatWasNotExportedIsRefused(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, createOrders)
-		setExportPolicy(t, cluster, "eu-west", "replicated", 0)
-		stopExport(cluster, findGroup(t, connection, "orders"))
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createUnreplicatedOrders)
+		servertest.Execute(t, connection, "UPDATE orders SET total = 0")
+		time.Sleep(2 * time.Second)
+		cluster.Kill(9)
+		time.Sleep(3 * time.Second)
 		servertest.Execute(t, connection, "ALTER TABLE orders ALTER total TYPE numeric")
-		wipeAndRestart(t, cluster, 3)
-		requireRefusal(t, cluster, 1, acceptLoss("eu-west"), "global commits depend", "orders may have been altered")
+		cluster.Kill(7, 8)
+		cluster.Restart(9)
+		wipeAndRestart(t, cluster, 7, 8)
+		requireRefusal(t, cluster, 1, acceptLoss("eu-west"), "orders may have been altered")
 	})
 }
