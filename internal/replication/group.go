@@ -36,7 +36,6 @@ type Group struct {
 	publishedClosed    atomic.Int64 // the timestamp of closed
 	lead               atomic.Int64
 	idleLeadExtension  atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
-	durablePosition    atomic.Pointer[shipping.ClosedTimestamp]
 
 	// The fields below are guarded by Manager.mu.
 	placement  *topology.Group
@@ -61,10 +60,6 @@ type Group struct {
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.
 	flushedWriteSequence uint64
-	// savedTailIndex is the end of the stored logTail, or zero.
-	savedTailIndex uint64
-	// writtenTail and durableTail are the ends of the feed at the last write of a logTail, and at the last durable one.
-	writtenTail, durableTail shipping.ClosedTimestamp
 
 	member *member // nil on a read replica
 	executor

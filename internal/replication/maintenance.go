@@ -48,7 +48,6 @@ const (
 // runMaintenance does the periodic work that waits for the disk.
 func (m *Manager) runMaintenance() {
 	var previous, flushedAt time.Duration
-	var saver periodicTailSaver
 	m.repeat(maintenanceInterval, func() {
 		current := tick{previous, m.readMonotonicClock(), m.grid}
 		previous = current.now
@@ -64,7 +63,7 @@ func (m *Manager) runMaintenance() {
 			m.refreshDurableIndexes()
 		}
 		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(), m.compactWitnessStore(),
-			m.saveLogTails((*Group).mayBeLastCopy), saver.handleTick(m, current), m.destroyUnneededGroups()); err != nil {
+			m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
 	})

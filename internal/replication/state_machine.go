@@ -14,14 +14,6 @@ package replication
 
 import "regionsql/internal/hlc"
 
-// FlushDeferrer is a StateMachine that may keep applied entries out of its store until the read replicas of other
-// groups have saved theirs.
-type FlushDeferrer interface {
-	// ReportsDurablePosition reports whether this replica takes part in that. Its entries are then saved once per
-	// tailSaveInterval. It may be called at any time, and must not block.
-	ReportsDurablePosition() bool
-}
-
 // Standby is a StateMachine that may have to store nothing above the export frontier (X3). Its methods may be called
 // at any time, and must not block.
 type Standby interface {

@@ -39,10 +39,6 @@ func (m *Manager) StopCleanly() StopRecord {
 	if !wasRunning {
 		return StopRecord{}
 	}
-	// The read replicas of sibling groups keep their versions only from the progress that this node has reported (S20).
-	if err := m.saveLogTails((*Group).isReadReplica); err != nil {
-		m.config.Logger.Warn("the last entries of the read replicas were not saved", "error", err)
-	}
 	m.lock()
 	defer m.mu.Unlock()
 	m.config.LogMarker.process.Or(markerHasStopRecord)

@@ -201,8 +201,6 @@ func (h logHandle) NoteRead()               {}
 func (h logHandle) NoteExportWait()         {}
 func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
 
-func (logHandle) GetDurablePosition() (uint64, hlc.Timestamp) { return 0, 0 }
-
 func (h logHandle) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(h.publishedClosed.Load()) }
 
 func (h logHandle) WakeUrgently() { h.Wake() }
