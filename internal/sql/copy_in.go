@@ -116,7 +116,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if len(load.ordinals) > 0 && canStartWithByteOrderMark(load.relation.Columns[load.ordinals[0]].Type) {
 		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
 	}
-	err = s.txn.Schema.RunWithoutRestart(func() (err error) {
+	_, err = s.txn.Schema.RunWithoutRestart(func() (err error) {
 		if err := load.addRows(reader); err != nil {
 			return err
 		}

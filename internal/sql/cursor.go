@@ -94,17 +94,17 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 	}
 	s.txn.Request.IsIrreversible = true
 	rows := &cursor.result
-	defer s.resumeResult(rows)()
 	if node.Ismove {
-		return skipRows(rows, node.HowMany)
+		return s.fetchRows(rows, func() (completion, error) { return skipRows(rows, node.HowMany) })
 	}
 	if st.describesRows {
 		st.formats = cursor.formats
 		s.client.WriteRowDescription(cursor.prepared.columns, st.formats)
 	}
-	outcome.command = "FETCH"
-	outcome.rowCount, err = s.output.sendRows(rows, st, node.HowMany)
-	return outcome, err
+	return s.fetchRows(rows, func() (completion, error) {
+		rowCount, err := s.output.sendRows(rows, st, node.HowMany)
+		return completion{command: "FETCH", rowCount: rowCount}, err
+	})
 }
 
 func skipRows(r *result, count int64) (completion, error) {

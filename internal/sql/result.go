@@ -81,7 +81,10 @@ func (r *result) readRow() (row []types.Value, ok bool, err error) {
 		row, ok, r.buffered[0], r.buffered = r.buffered[0], true, nil, r.buffered[1:]
 	}
 	if ok && r.deferredOutputs != nil {
-		row, err = r.deferredOutputs.ComputeRow(row)
+		if row, err = r.deferredOutputs.ComputeRow(row); err != nil {
+			r.close()
+			r.buffered, r.err = nil, err // No later fetch may skip the row.
+		}
 	}
 	return row, ok && err == nil, err
 }
@@ -249,6 +252,20 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 	}
 }
 
+// fetchRows calls read, which takes rows of the suspended r. It cannot restart if a lock moves the snapshot past a
+// schema change.
+func (s *Session) fetchRows(r *result, read func() (completion, error)) (outcome completion, err error) {
+	isCatalogOutdated, err := s.txn.Schema.RunWithoutRestart(func() (err error) {
+		defer s.resumeResult(r)()
+		outcome, err = read()
+		return err
+	})
+	if isCatalogOutdated && !pgerror.IsRetryable(err) {
+		err = cmp.Or(err, s.refreshPortalCatalog())
+	}
+	return outcome, err
+}
+
 // deliverResult sends r as the response to st. At st's row limit it leaves r in st's portal.
 func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 	rowCount, err := s.output.sendRows(r, st, st.maxRows)
@@ -281,7 +298,6 @@ func (s *Session) resumePortal(st *step) (completion, error) {
 		return completion{}, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 			"the portal has completed and cannot be run again")
 	}
-	defer s.resumeResult(r)()
 	r.command = cmp.Or(r.command, "SELECT")
-	return s.deliverResult(r, st)
+	return s.fetchRows(r, func() (completion, error) { return s.deliverResult(r, st) })
 }

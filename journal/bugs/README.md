@@ -395,7 +395,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`BETWEEN` computed an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Each comparison binds its own aggregate |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computed its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | The select list runs at `FETCH` |
-| [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
+| [Unrelated DDL failed the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | A fetch verifies its use of the schema, as `COPY` does |
 | [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
 | [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Unspecified in PostgreSQL, and documented |
 | [A login did not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | The handshake truncates both names |

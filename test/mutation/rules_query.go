@@ -2,6 +2,7 @@ package main
 
 // queryMutations remove the rules that keep a result independent of the plan.
 var queryMutations = []mutation{
+	{"server", "TestLockingCursorConflictsOnlyWithChangesOfWhatItUses", "sql/result.go", "if isCatalogOutdated &&", "if false && isCatalogOutdated &&"},
 	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/plan/implication.go",
 		"possible&^operatorOrders[goalOperator] == 0", "possible&operatorOrders[goalOperator] != 0"},
 	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/plan/access.go",

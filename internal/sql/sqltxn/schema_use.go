@@ -27,20 +27,21 @@ type schemaCheck struct{ listedKeyCount int }
 // VerifiesSchemaUse implements kv.SchemaUser.
 func (s *Schema) VerifiesSchemaUse() bool { return s.check != nil }
 
-// RunWithoutRestart lets work, which has no output, keep its catalog after an unrelated schema change.
-func (s *Schema) RunWithoutRestart(work func() error) error {
+// RunWithoutRestart lets work keep its catalog after an unrelated schema change. It then sets isCatalogOutdated, and
+// nothing may use the catalog before it has been read again.
+func (s *Schema) RunWithoutRestart(work func() error) (isCatalogOutdated bool, err error) {
 	var check schemaCheck
 	s.check = &check
 	defer func() { s.check = nil }()
 	if err := work(); err != nil || check.listedKeyCount == 0 {
-		return err
+		return check.listedKeyCount > 0, err
 	}
 	// The used objects only grow, so the same count means the same rows.
 	if len(s.used.ListKeys(s.baseCatalog)) != check.listedKeyCount {
-		return pgerror.New(pgerrcode.SerializationFailure,
+		return true, pgerror.New(pgerrcode.SerializationFailure,
 			"could not serialize access due to a concurrent schema change")
 	}
-	return nil
+	return true, nil
 }
 
 // CheckUse follows the planning and the execution of a statement, which may have used a schema from before the
