@@ -32,8 +32,8 @@ func (h *Host) registerHandlers() {
 	handleMessage(h, protocol.MethodSubscribeToReports, func(request transport.Request, received *subscription) {
 		h.receiveSubscription(request.From, received.region)
 	})
-	handleMessage(h, protocol.MethodPublishReports, func(_ transport.Request, reports *reportList) {
-		h.receiveSubscribedReports(*reports)
+	handleMessage(h, protocol.MethodPublishReports, func(_ transport.Request, reports *regionReports) {
+		h.receiveSubscribedReports(reports)
 	})
 	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *protocol.TxnList) {
 		if registry := h.registry.Load(); registry != nil {

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,10 +29,16 @@ type subscription struct{ region kv.RegionID }
 
 func (s *subscription) Code(c *codec.Codec) { codec.Uint(c, &s.region) }
 
-// reportList is the message to a subscriber.
-type reportList []frontier.Report
+// regionReports is the message to a subscriber.
+type regionReports struct {
+	region  kv.RegionID
+	reports []frontier.Report
+}
 
-func (l *reportList) Code(c *codec.Codec) { codec.Messages(c, (*[]frontier.Report)(l)) }
+func (r *regionReports) Code(c *codec.Codec) {
+	codec.Uint(c, &r.region)
+	codec.Messages(c, &r.reports)
+}
 
 // frontierWatcher is this node's state as a subscriber.
 type frontierWatcher struct {
@@ -130,13 +137,13 @@ func (s *subscriberSet) listByRegion() map[kv.RegionID][]kv.NodeID {
 func (h *Host) sendToSubscribers(reports []frontier.Report) {
 	view := h.GetTopology()
 	for region, nodes := range h.subscribers.listByRegion() {
-		var selected reportList
+		selected := regionReports{region: region}
 		for _, report := range reports {
 			if group := view.Groups[report.Group]; group != nil && group.Partition.Home == region {
-				selected = append(selected, report)
+				selected.reports = append(selected.reports, report)
 			}
 		}
-		if len(selected) == 0 {
+		if len(selected.reports) == 0 {
 			continue
 		}
 		payload := codec.Append(nil, &selected)
@@ -146,17 +153,18 @@ func (h *Host) sendToSubscribers(reports []frontier.Report) {
 	}
 }
 
-func (h *Host) receiveSubscribedReports(reports reportList) {
+func (h *Host) receiveSubscribedReports(received *regionReports) {
 	// The cap is read first, so that the state and the view reflect the global log through it (X1).
 	limit := min(h.globalDecided.Get(), h.Clock.Now())
 	logged, view := h.GetExports(), h.GetTopology()
 	w := &h.watcher
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.progress.AddReports(reports)
-	for region, watched := range w.regions {
-		if computed := w.progress.ComputeFrontier(view, logged, region, limit); computed > watched.Get() {
-			watched.advance(computed)
-		}
+	w.progress.AddReports(received.reports)
+	watched := w.regions[received.region]
+	// The reports of all but the nearest witnesses usually arrive after the frontier has passed them.
+	isAhead := func(report frontier.Report) bool { return report.Closed > watched.Get() }
+	if watched != nil && slices.ContainsFunc(received.reports, isAhead) {
+		watched.advance(w.progress.ComputeFrontier(view, logged, received.region, limit))
 	}
 }

@@ -112,11 +112,8 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		var event commit.Event
 		state := effects.State
 		if state == commit.Planning {
-			event.Plan = t.partitionByGroup(stagedWrites)
-			c.participants, hasGlobalWrites = event.Plan.Participants, len(event.Plan.GlobalWrites) > 0
-			if t.durability.isRequired {
-				event.Err = t.gateway.checkRegionDurability(c.participants)
-			}
+			event.Plan, event.Err = c.planAttempt(ctx, t, stagedWrites)
+			hasGlobalWrites = len(event.Plan.GlobalWrites) > 0
 		} else {
 			c.results = c.results[:0]
 			event.Err = c.performEffects(ctx, t, effects)
@@ -156,6 +153,26 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	return t.convertStatus(refusal.Status, refusal.Group, refusal.Home, refusal.Contested)
 }
 
+// planAttempt returns the plan of the next attempt, once no stalled frontier would refuse it.
+func (c *committer) planAttempt(ctx context.Context, t *transaction, stagedWrites []protocol.Write) (commit.Plan, error) {
+	for {
+		plan := t.partitionByGroup(stagedWrites)
+		c.participants = plan.Participants
+		if t.durability.isRequired {
+			if err := t.gateway.checkRegionDurability(c.participants); err != nil {
+				return plan, err
+			}
+		}
+		stalled := c.findStalledRegion(t)
+		if stalled == 0 {
+			return plan, nil
+		}
+		if err := t.awaitCurrentFrontier(ctx, stalled); err != nil {
+			return plan, err
+		}
+	}
+}
+
 func (c *committer) releaseMemory() {
 	c.memory.release()
 	c.memory, c.participants = nil, nil
@@ -192,9 +209,6 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		}
 		return context.Cause(ctx)
 	case commit.PreparingGlobal:
-		if err := c.awaitCurrentFrontiers(ctx, t); err != nil {
-			return err
-		}
 		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
 	case commit.Deciding:
 		if err := c.requestDecision(ctx, t, effects); err != nil {
@@ -219,11 +233,8 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.Rechecking:
 		return t.moveSnapshot(ctx, max(t.snapshot, g.host.Clock.Now()))
 	case commit.BackingOff:
-		if effects.Kind == kv.GlobalCommit {
-			// A stalled frontier is the cause that the error should name.
-			if err := c.awaitCurrentFrontiers(ctx, t); err != nil {
-				return err
-			}
+		if stalled := c.findStalledRegion(t); stalled != 0 {
+			return t.awaitCurrentFrontier(ctx, stalled) // Its error names the cause.
 		}
 		return t.calls.BackOff(ctx, effects.Refusal.Home)
 	default:

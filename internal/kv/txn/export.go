@@ -29,10 +29,13 @@ func (g *Gateway) isExported(id kv.GroupID) bool {
 	return group != nil && group.ExportState != topology.Unexported
 }
 
-// awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. The holds and
-// prepares of that commit would only delay other transactions.
+// awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. It first
+// aborts the attempts and releases the locks, which would stall other regions. A prepare takes them again (S7).
 func (t *transaction) awaitCurrentFrontier(ctx context.Context, region kv.RegionID) error {
-	for t.gateway.host.IsFrontierStalled(region) {
+	for isFirst := true; t.gateway.host.IsFrontierStalled(region); isFirst = false {
+		if isFirst {
+			t.sendNotice(t.attempts.Abort())
+		}
 		if err := t.calls.BackOff(ctx, region); err != nil {
 			return addStallDetail(err)
 		}
@@ -66,22 +69,19 @@ func (g *Gateway) recordGlobalWrite(timestamp hlc.Timestamp) {
 	}
 }
 
-// awaitCurrentFrontiers is awaitCurrentFrontier for each region that the planned global attempt depends on.
-func (c *committer) awaitCurrentFrontiers(ctx context.Context, t *transaction) error {
+// findStalledRegion returns a region with a stalled frontier that the planned attempt would wait for, or zero.
+func (c *committer) findStalledRegion(t *transaction) kv.RegionID {
 	for _, participant := range c.participants {
-		if !participant.IsExported {
-			continue
-		}
-		if err := t.awaitCurrentFrontier(ctx, participant.Home); err != nil {
-			return err
+		if participant.IsExported && t.gateway.host.IsFrontierStalled(participant.Home) && t.PredictCommit() == kv.GlobalCommit {
+			return participant.Home
 		}
 	}
 	for _, dependency := range t.requiredExports {
-		if err := t.awaitCurrentFrontier(ctx, dependency.Region); err != nil {
-			return err
+		if t.gateway.host.IsFrontierStalled(dependency.Region) {
+			return dependency.Region
 		}
 	}
-	return nil
+	return 0
 }
 
 // newDiscardedError returns the error for protocol.Discarded. A retry prepares again, but cannot repeat what

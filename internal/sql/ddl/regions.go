@@ -105,6 +105,7 @@ func (e *RegionEditor) Drop(ctx context.Context) error {
 		if state != schema.RegionClosed && state != schema.RegionDropped {
 			return errConcurrentRegionChange
 		}
+		txn.RequireExport(e.region, 0) // The deletions that have emptied the region were local commits.
 		return e.Job.MakeIrreversible(ctx, txn)
 	})
 	if err != nil {
