@@ -99,11 +99,28 @@ func (e *exporter) planGroups(
 	return records
 }
 
+// commitChanges commits last the records that start the export of a group with rows. Global commits from the time of
+// its exclusion depend on those rows, which a recovery must know from then on (X2). That commit waits for the frontier,
+// which may need the other records to advance.
 func (e *exporter) commitChanges(ctx context.Context, records []topology.Record) error {
+	var others, starting []topology.Record
+	var startingGroups []kv.GroupID
+	for _, record := range records {
+		group := record.(*topology.Group)
+		if group.ExportState == topology.Exported && e.Registry.Get().Groups[group.ID].ExportState == topology.Unexported {
+			starting, startingGroups = append(starting, record), append(startingGroups, group.ID)
+		} else {
+			others = append(others, record)
+		}
+	}
+	return errors.Join(e.commitGroups(ctx, others), e.commitGroups(ctx, starting, startingGroups...))
+}
+
+func (e *exporter) commitGroups(ctx context.Context, records []topology.Record, dependencies ...kv.GroupID) error {
 	if len(records) == 0 {
 		return nil
 	}
-	if err := e.commitRecords(ctx, records); errors.Is(err, errStaleRecord) {
+	if err := e.commitRecords(ctx, records, dependencies...); errors.Is(err, errStaleRecord) {
 		return nil
 	} else if err != nil {
 		return err

@@ -82,7 +82,7 @@ func (c *Controller) updateTopology(
 }
 
 // commitRecords atomically stores records, unless a stored version is at least as high as its new one. The commit
-// waits for the export of what the groups in dependencies have logged so far (X2), if they limit the frontier (X6).
+// waits for the export of what the groups in dependencies have logged so far (X2), unless they are excluded (X6).
 func (c *Controller) commitRecords(ctx context.Context, records []topology.Record, dependencies ...kv.GroupID) error {
 	keys, rows := make([][]byte, len(records)), make([]kv.Row, len(records))
 	for i, record := range records {
@@ -90,7 +90,7 @@ func (c *Controller) commitRecords(ctx context.Context, records []topology.Recor
 	}
 	err := kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
 		for _, id := range dependencies {
-			if group := c.Registry.Get().Groups[id]; group.ExportState == topology.Exported {
+			if group := c.Registry.Get().Groups[id]; !c.Registry.Get().IsExcluded(group.Partition) {
 				txn.RequireExport(group.Partition.Home, 0)
 			}
 		}

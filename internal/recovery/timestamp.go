@@ -154,7 +154,7 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 			continue
 		}
 		if view.FindRecoveryPoint(id) == nil && p.Timestamp < export.Frontier {
-			return "a witness has lost entries that it had reported"
+			return "a witness has lost entries that it had reported, or a group had only just begun to export"
 		}
 		missingRegions := map[kv.RegionID]bool{}
 		for _, witness := range view.Groups[id].Witnesses {

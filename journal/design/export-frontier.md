@@ -22,6 +22,13 @@ So the global log now waits for them (X1, X2 and X5 in docs/safety-rules.md).
 The documented retry after `40003` takes `23505` as proof that the first attempt committed. That makes the error an acknowledgement, so a region-durable
 transaction waits before it reports one.
 
+## Mistakes in the first version
+
+- Only groups that limit the frontier counted as dependencies. A commit in a group that was still getting its witnesses left `Required` alone. When the region was lost just
+  after that group began to count, the recovery cut the prepare off and reported whole transactions. Now every group that is not excluded counts, and that recovery is refused.
+- A transaction kept its locks while it waited for a stalled frontier, and so blocked the rows of healthy regions for 5 s. It now releases them, as it does for a cut-off region.
+- The frontier of a dropped region stopped, so a repeated drop waited forever.
+
 ## Costs that remain
 
 - One group without a leader stops every global commit that involves its region. A timeout that ignored the group would bring the partial transactions back.

@@ -23,7 +23,7 @@ var placementMutations = []mutation{
 	{"placement", "TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero", "placement/export_policy.go",
 		"min(target, max(enforced, p.reports.CountToleratedLosses(p.view, p.region)))", "target"},
 	{"placement", "TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero", "placement/registry.go",
-		"group.ExportState == topology.Exported", "true"},
+		"!c.Registry.Get().IsExcluded(group.Partition)", "true"},
 	{"placement", "TestX6PrimaryOfTwoRegionsCreatesATableAndMovesARangeDuringACut", "topology/export_policy.go",
 		"if region != t.Nodes[voters[0]].Region {", "{"},
 	{"placement", "TestNoByteOfAnExcludedTableLeavesItsRegion", "topology/export_policy.go",

@@ -73,7 +73,8 @@ func (m *Machine) ReceiveWitnessReports(reports []frontier.Report) {
 // advanceFrontiers computes the frontiers, and resumes what has waited for them.
 func (m *Machine) advanceFrontiers(now replica.Instant) {
 	gate, view := &m.leadership.gate, m.getTopology()
-	for _, region := range view.ListRegions() {
+	// A dropped region is included, so that nothing waits for it forever.
+	for region := kv.PrimaryRegion; int(region) <= len(view.Regions); region++ {
 		computed := gate.progress.ComputeFrontier(view, m.exports, region, min(m.closed, now.Timestamp))
 		gate.raiseRegion(region, frontier.Region{Frontier: computed})
 	}
@@ -97,6 +98,11 @@ func (o *commitOperation) checkExport(view *topology.Topology) protocol.Status {
 	for _, participant := range o.request.Participants {
 		if view.IsFenced(participant.Group) {
 			return protocol.Expired
+		}
+	}
+	for _, id := range o.request.ExcludedGroups {
+		if group := view.Groups[id]; group != nil && !view.IsExcluded(group.Partition) {
+			return protocol.Expired // The gateway has missed a change to export = all.
 		}
 	}
 	for _, dependency := range o.request.After {

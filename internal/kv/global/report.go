@@ -96,7 +96,7 @@ func (g *exportGate) admitWatermark(
 	switch {
 	case group == nil, view.IsFenced(group.ID) && len(group.Voters) > 0:
 		return protocol.Discarded
-	case !view.LimitsFrontier(group):
+	case len(group.Voters) == 0, view.IsExcluded(group.Partition):
 		return protocol.OK
 	}
 	dependency := protocol.ExportDependency{Region: group.Partition.Home, Since: computedAt, Through: computedAt}

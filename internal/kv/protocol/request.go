@@ -196,6 +196,8 @@ type CommitRequest struct {
 	RequiredLocks []Read
 	// After covers the prepares of the exported participants, and what kv.Txn.RequireExport has added.
 	After ExportDependencies
+	// ExcludedGroups lists the participants that After does not cover.
+	ExcludedGroups []kv.GroupID
 }
 
 // Route implements Request.
@@ -207,6 +209,7 @@ func (r *CommitRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Participants)
 	codec.Int(c, &r.OldestPrepare)
 	codec.Messages(c, (*[]ExportDependency)(&r.After))
+	codec.Slice(c, &r.ExcludedGroups, codec.Uint)
 	codec.Messages(c, &r.RequiredLocks)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)

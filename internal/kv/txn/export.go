@@ -10,7 +10,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/topology"
 )
 
 // RequireExport implements kv.Txn.
@@ -23,10 +22,12 @@ func (t *transaction) RequireExport(region kv.RegionID, since hlc.Timestamp) {
 	t.requiredExports.Add(region, cmp.Or(since, through))
 }
 
-// isExported reports whether a global commit must wait for the export of its prepare in the group (X2, X6).
+// isExported reports whether a global commit must wait for the export of its prepare in the group (X2, X6). That includes
+// a group that does not limit the frontier yet: a recovery must know of the prepare as soon as the group does.
 func (g *Gateway) isExported(id kv.GroupID) bool {
-	group := g.host.GetTopology().Groups[id]
-	return group != nil && group.ExportState != topology.Unexported
+	view := g.host.GetTopology()
+	group := view.Groups[id]
+	return group != nil && !view.IsExcluded(group.Partition)
 }
 
 // awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. It first

@@ -102,6 +102,14 @@ func (c *testCluster) setExportState(id kv.GroupID, state topology.ExportState) 
 	c.commitRecords(group)
 }
 
+// excludeGroup makes a group one of rows with read_replicas = 0. Its keys stay as they are.
+func (c *testCluster) excludeGroup(id kv.GroupID) {
+	c.Helper()
+	group := c.getView().Groups[id].Edit()
+	group.Partition.Class, group.ExportState = 0, topology.Unexported
+	c.commitRecords(group)
+}
+
 // storeRecoveryPoint recovers a fenced group to the logged frontier of its region.
 func (c *testCluster) storeRecoveryPoint(group kv.GroupID) {
 	c.Helper()

@@ -193,6 +193,23 @@ func TestX2CommitOutlastsAStallAndAChangeOfTheGlobalLeader(t *testing.T) {
 	})
 }
 
+func TestX2CommitWaitsForAGroupThatItsGatewayTookForExcluded(t *testing.T) {
+	runExportingCluster(t, func(c *testCluster) {
+		c.excludeGroup(groupA)
+		writer := c.begin(4).put(keyInA, 1)
+		c.logs[kv.GlobalGroup].setStalled(true, 4)
+		c.commitRecords(&topology.ExportPolicy{Region: east, Version: 1, ExportsAll: true, EnforcedLosses: 1})
+		c.setExportState(groupA, topology.Exported)
+		c.setExportStalled(groupA, true)
+		committed := startOperation(writer.tryCommit)
+		time.Sleep(time.Second)
+		c.logs[kv.GlobalGroup].setStalled(false, 4)
+		c.expectWaiting(committed, time.Second)
+		c.setExportStalled(groupA, false)
+		c.expectCode(<-committed, "")
+	})
+}
+
 func TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		writer := c.begin(4).put(newKey(kv.UnleasedGlobal, "sequence"), 1)
@@ -257,11 +274,11 @@ func TestX5QueuedCommitFailsIfItsTimestampIsDiscarded(t *testing.T) {
 	})
 }
 
-func TestX6CommitWaitsForNoUnexportedGroupAndNoRegionWithoutToleratedLosses(t *testing.T) {
+func TestX6CommitWaitsForNoExcludedGroupAndNoRegionWithoutToleratedLosses(t *testing.T) {
 	runExportingCluster(t, func(c *testCluster) {
 		c.setExportStalled(groupB, true)
 		c.setExportStalled(groupW, true)
-		c.setExportState(groupA, topology.Unexported)
+		c.excludeGroup(groupA)
 		c.commitRecords(&topology.ExportPolicy{Region: west, Version: 1})
 		time.Sleep(2 * time.Second)
 		c.begin(4).put(keyInA, 1).put(keyInW, 1).commit()

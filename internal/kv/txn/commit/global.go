@@ -19,6 +19,9 @@ func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
 	attempt := m.attempts.StartGlobalAttempt()
 	m.clearMessages()
 	for _, participant := range m.plan.Participants {
+		if !participant.IsExported {
+			m.decision.ExcludedGroups = append(m.decision.ExcludedGroups, participant.Prepare.Group)
+		}
 		if participant.needsPrepare(now) {
 			m.addPrepare(participant, attempt, protocol.Global)
 			named := protocol.Participant{Group: participant.Prepare.Group, Attempt: attempt}
