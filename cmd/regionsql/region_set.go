@@ -68,16 +68,18 @@ func newRegionSetCommand(options *nodeOptions) *cobra.Command {
 func waitForExportSettings(
 	ctx context.Context, connection *pgx.Conn, name string, settings placement.ExportSettings, output io.Writer,
 ) error {
-	const query = "SELECT export, tolerated_losses, enforced_losses, unexported_group_count " +
-		"FROM regionsql.regions WHERE region = $1"
+	const query = `SELECT export, tolerated_losses, enforced_losses,
+		unexported_group_count > 0 AND EXISTS (SELECT FROM regionsql.regions WHERE region <> $1 AND node_count > 0)
+		FROM regionsql.regions WHERE region = $1`
 	for isFirstPoll := true; ; isFirstPoll = false {
 		var export string
-		var toleratedLosses, enforcedLosses, unexportedGroupCount int
-		err := connection.QueryRow(ctx, query, name).Scan(&export, &toleratedLosses, &enforcedLosses, &unexportedGroupCount)
+		var toleratedLosses, enforcedLosses int
+		var isCopying bool
+		err := connection.QueryRow(ctx, query, name).Scan(&export, &toleratedLosses, &enforcedLosses, &isCopying)
 		if err != nil {
 			return err
 		}
-		awaitsCopies := settings.Export == topology.ExportAll && toleratedLosses > 0 && unexportedGroupCount > 0
+		awaitsCopies := settings.Export == topology.ExportAll && isCopying
 		if enforcedLosses == toleratedLosses && !awaitsCopies {
 			_, err := fmt.Fprintf(output, "Region %s has export = %s and tolerated losses = %d.\n", name, export, enforcedLosses)
 			return err

@@ -14,7 +14,7 @@ import (
 
 const (
 	exportedGroup   kv.GroupID = 2
-	checkpointIndex            = 10
+	checkpointIndex uint64     = 10
 )
 
 // newCurrentExportPlanner returns a planner to which every node reports a current witness and a standby of exportedGroup.

@@ -35,6 +35,11 @@ had refused a snapshot. That misses a standby that has paused at its memory boun
 A witness above its quota could simply replace the standby with the oldest checkpoint. But a new standby has the oldest one, and during a stall every successor would pause too, so each node would
 in turn become a standby. The rule therefore needs a current frontier and no replacement in progress.
 
+## Losing a region during a replacement
+
+`TestRegionIsRecoverableWhileItsCopiesAreReplaced` kills witnesses and standbys, fills their disks, trims logs and moves ranges. It then destroys the home region, and on every second seed
+another one. All 200 seeds recovered whole. When old nodes were removed as soon as their successors were listed, 20 of 60 seeds failed.
+
 ## A leak that a test found
 
 `TestNoByteOfAnExcludedTableLeavesItsRegion` records all bytes that other regions receive. After a change from `export = all` to `replicated` had returned, the leader still shipped
