@@ -25,6 +25,8 @@ import (
 const (
 	// maxSurvivorGap bounds the time without a local commit in a region that has lost no node.
 	maxSurvivorGap = 3 * time.Second
+	// maxDiscardedDuration bounds the time from a recovery's timestamp to the loss, apart from clock offsets.
+	maxDiscardedDuration = 2 * time.Second
 	// A copy stops up to maxCopyLag before a rewrite, which starts up to maxRewriteAge before the loss.
 	maxCopyLag, maxRewriteAge = 6 * time.Second, 8 * time.Second
 	// The steps of a recovery that change something lie between these times after its start.
@@ -105,7 +107,8 @@ type lossRun struct {
 	allowed     allowedLoss
 	// lostNodes is set by isolate. restartedNodes are the survivors that have lost power since.
 	lostNodes, restartedNodes []int
-	// survivorsCommitSince is the time of the loss, or zero once a restart has cost the global group its quorum.
+	lostAt                    time.Time
+	// survivorsCommitSince is lostAt, or zero once a restart has cost the global group its quorum.
 	survivorsCommitSince time.Time
 	// laggingNode, unless zero, is cut off until the loss.
 	laggingNode int
@@ -140,7 +143,7 @@ func runLoss(t *testing.T, options servertest.Options, scenario func(*lossRun), 
 		r.workload.startRewrite(r.servers.ListNodes(r.regions[0])[0])
 		time.Sleep(drawDuration(variations, 0, maxRewriteAge))
 	}
-	r.survivorsCommitSince = time.Now()
+	r.lostAt, r.survivorsCommitSince = time.Now(), time.Now()
 	scenario(r)
 	time.Sleep(10 * time.Second)
 	for _, region := range r.regions {
@@ -156,6 +159,21 @@ func runLoss(t *testing.T, options servertest.Options, scenario func(*lossRun), 
 	time.Sleep(protocol.MaxGlobalAttemptAge)
 	for _, region := range r.regions {
 		r.workload.checkRows(r.servers.ListNodes(region)[0], &r.allowed)
+	}
+	for _, region := range r.lostRegions {
+		r.checkRecoveredRegion(region)
+	}
+}
+
+// checkRecoveredRegion repeats the command, which then compares the region's indexes and constraints with its rows.
+func (r *lossRun) checkRecoveredRegion(region string) {
+	output, err := r.servers.Recover(r.t.Context(), r.getOperatorNode(), servertest.RecoverOptions{Name: region, AcceptsDataLoss: true})
+	if err != nil || !strings.Contains(output, "Index entries repaired: 0. Rows that violate a constraint: 0.") {
+		r.t.Errorf("the check of %s returned %v after:\n%s", region, err, output)
+	}
+	discarded := r.lostAt.Sub(r.allowed.completeThrough[region])
+	if limit := maxDiscardedDuration + 2*r.servers.MaxClockOffset; discarded > limit && !r.allowed.exceedsTolerance {
+		r.t.Errorf("the recovery of %s discarded the last %v before the loss, expected at most %v", region, discarded, limit)
 	}
 }
 
