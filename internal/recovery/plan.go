@@ -21,7 +21,7 @@ const maxCurrentCopyLag = protocol.FlushDelay + 2*time.Second
 // RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
 type RegionPlan struct {
 	Region kv.RegionID
-	// IsWholeRegion is set if the recovery replaces every group of the region.
+	// IsWholeRegion is set if the recovery replaces every group that the region had at its loss.
 	IsWholeRegion bool
 	// Timestamp is T, or hlc.MaxTimestamp if no group is exported. With IsWholeRegion and without Refusals, the exported
 	// groups keep the local commits through it, and later ones only from a surviving voter.
@@ -113,9 +113,19 @@ func (s *Service) planSources(region kv.RegionID, nodes survey, leaderless []kv.
 func (p *RegionPlan) chooseSources(export exportState) {
 	p.survivingGroups = slices.DeleteFunc(placement.AddMovePartners(export.view, listGroups(export.view, p.Region, false)),
 		func(group kv.GroupID) bool { return slices.Contains(p.groups, group) })
-	p.IsWholeRegion = len(p.survivingGroups) == 0
+	p.IsWholeRegion = !p.hasEarlierSurvivor(export)
 	p.view, p.required = export.view, export.Required
 	p.chooseTimestamp(export)
+}
+
+// hasEarlierSurvivor reports whether a surviving group may have had writes before the logs of the lost ones ended.
+// The replacement nodes of a destroyed region can already run new groups.
+func (p *RegionPlan) hasEarlierSurvivor(export exportState) bool {
+	lostAt := export.Frontier
+	for _, group := range p.groups {
+		lostAt = max(lostAt, p.nodes.findLongestSource(export.view.Groups[group]).CompleteThrough)
+	}
+	return slices.ContainsFunc(p.survivingGroups, func(group kv.GroupID) bool { return export.emptyThrough[group] <= lostAt })
 }
 
 // completePlan adds what depends on the attempts and spans of the sources. It changes no replica.
@@ -166,9 +176,11 @@ func (s *Service) preferSurvivingVoters(ctx context.Context, plan *RegionPlan) e
 	return err
 }
 
-// refusePartialCommits considers only exported groups. The caller refuses the others by their tables.
+// refusePartialCommits omits the lost groups that are not exported. The caller refuses those by their tables.
 func (p *RegionPlan) refusePartialCommits(view *topology.Topology, sources sourceSet, known attemptSummaries) {
-	isUnexported := func(group kv.GroupID) bool { return view.Groups[group].ExportState == topology.Unexported }
+	isUnexported := func(group kv.GroupID) bool {
+		return !sources.isSurviving(group) && view.Groups[group].ExportState == topology.Unexported
+	}
 	isExported := func(commit PartialCommit) bool { return !slices.ContainsFunc(commit.Participants, isUnexported) }
 	p.PartialCommits = sources.findPartialCommits(known)
 	if slices.ContainsFunc(p.PartialCommits, isExported) {
