@@ -230,6 +230,34 @@ func TestCancellationHoldsWhileItsRollbackIsBlocked(t *testing.T) {
 	})
 }
 
+func TestShutdownOfTheGatewayLeavesTheOutcomeUnknown(t *testing.T) {
+	runOnSlowCluster(t, oneRegion, 6, func(t *testing.T, c *slowCluster) {
+		observer, outcome := c.Connect(1), startStatement(c.Connect(3), createIndex)
+		c.waitForJob(observer, time.Minute, "state = 'running'")
+		testutil.RequireNoError(t, c.GetServer(3).Close())
+		expectCode(t, outcome, pgerrcode.StatementCompletionUnknown)
+		c.waitForJob(observer, time.Minute, "state = 'succeeded'")
+	})
+}
+
+func TestDeadlockThroughTheClientOfAJobIsDetected(t *testing.T) {
+	runOnSlowCluster(t, oneRegion, 3, func(t *testing.T, c *slowCluster) {
+		client, locker := c.Connect(2), c.Connect(3)
+		// The locker begins to wait before the job does, and then after it.
+		for _, delay := range []time.Duration{0, 10 * time.Second} {
+			servertest.Execute(t, client, "SET statement_timeout = '30s'; SELECT pg_advisory_lock(1)")
+			outcome := startStatement(client, createIndex)
+			time.Sleep(time.Second)
+			servertest.Execute(t, locker, "BEGIN; LOCK t")
+			time.Sleep(delay)
+			locked := startStatement(locker, "SELECT pg_advisory_xact_lock(1); COMMIT")
+			expectCode(t, outcome, pgerrcode.DeadlockDetected)
+			servertest.Execute(t, client, "SELECT pg_advisory_unlock(1)")
+			expectCode(t, locked, "")
+		}
+	})
+}
+
 func TestJobOfALostClientKeepsItsSession(t *testing.T) {
 	runOnSlowCluster(t, servertest.Options{Regions: []string{"us-east", "us-west"}, NodesPerRegion: 1}, 4, func(t *testing.T, c *slowCluster) {
 		client, observer := c.Connect(2), c.Connect(1)

@@ -84,7 +84,7 @@ func (r *Registry) changeState(ctx context.Context, id int64, state jobspb.State
 }
 
 // Await returns the outcome of the job id, for the statement that ctx belongs to. If that is cancelled, so is the job.
-// If ctx ends for another reason, such as the loss of the client, the job continues. So it does after 40003.
+// If ctx ends for another reason, such as a shutdown, or this node is cut off, the job continues and the result is 40003.
 func (r *Registry) Await(ctx context.Context, id int64) error {
 	isDecided := func(record *jobspb.Record) bool { return hasEnded(record) || record.State == jobspb.State_ROLLING_BACK }
 	record, err := r.waitForRecord(ctx, id, isDecided)
@@ -95,12 +95,10 @@ func (r *Registry) Await(ctx context.Context, id int64) error {
 	case err == nil:
 		r.waitForRollback(ctx, id)
 		return decodeError(record.Error)
-	case cause == nil:
-		return newUnknownOutcomeError(id, err)
 	case pgerror.GetCode(cause) == pgerrcode.QueryCanceled || errors.Is(cause, ErrSessionTerminated):
 		return r.cancelAwaitedJob(context.WithoutCancel(ctx), id, cause)
 	}
-	return cause
+	return newUnknownOutcomeError(id, err)
 }
 
 // cancelAwaitedJob returns cause only if the job will never succeed.

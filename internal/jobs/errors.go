@@ -38,18 +38,22 @@ type retrySchedule struct {
 func (s *retrySchedule) recordFailure(err error) (isTransient bool) {
 	s.delay = min(max(2*s.delay, minRetryDelay), maxRetryDelay)
 	code := pgerror.GetCode(err)
-	if pgerrcode.IsInsufficientResources(code) {
+	if errors.As(err, new(finalError)) {
+		return false
+	} else if pgerrcode.IsInsufficientResources(code) {
 		if s.shortageStart.IsZero() {
 			s.shortageStart = time.Now()
 		}
-		return time.Since(s.shortageStart) < resourceTimeout && !errors.As(err, new(finalError))
+		return time.Since(s.shortageStart) < resourceTimeout
 	}
 	s.shortageStart = time.Time{}
 	return code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code) ||
 		pgerrcode.IsOperatorIntervention(code)
 }
 
-// finalError wraps an error whose retries have been used up.
+// MarkFinal returns err as an error that is not retried, whatever its SQLSTATE.
+func MarkFinal(err error) error { return finalError{err} }
+
 type finalError struct{ error }
 
 func (e finalError) Unwrap() error { return e.error }

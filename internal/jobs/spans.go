@@ -140,7 +140,7 @@ func (d *dispatcher) runTask(t *task) error {
 		if err == nil {
 			continue
 		} else if !retries.recordFailure(err) {
-			return finalError{err}
+			return MarkFinal(err)
 		}
 		p.update(func() { p.lastError = err })
 		if err := ctxtime.Sleep(d.ctx, retries.delay); err != nil {

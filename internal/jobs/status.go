@@ -20,6 +20,8 @@ const (
 	historyTrimLength = 20
 	// maxRateAge is the age from which a checkpoint no longer describes the current rate.
 	maxRateAge = maxCheckpointInterval + 2*workDuration
+	// maxActiveFraction keeps a job that has not ended from appearing complete.
+	maxActiveFraction = 0.99
 )
 
 // Status describes a job for operators.
@@ -31,10 +33,10 @@ type Status struct {
 	State string
 	// Node holds the lease, or is zero.
 	Node kv.NodeID
-	// EndTime is zero until the job ends, and ErrorTime while Error is nil.
+	// EndTime is zero until the job ends, and ErrorTime until its first error.
 	CreateTime, EndTime, ErrorTime time.Time
-	// Error is the cause of a rollback, or else the last error that was retried.
-	Error error
+	// ErrorCode and ErrorText describe the cause of a rollback, or else the last error that was retried.
+	ErrorCode, ErrorText string
 	// The following fields are as of the last checkpoints.
 	RowCount      int64
 	RowsPerSecond float64
@@ -88,7 +90,8 @@ func convertTime(micros int64) time.Time {
 func loadStatus(ctx context.Context, txn kv.Txn, record *jobspb.Record) (Status, error) {
 	status := Status{
 		ID: record.Id, Kind: record.Kind, Description: record.Description, Owner: record.Owner,
-		State: describeState(record), Node: kv.NodeID(record.Holder), Error: decodeError(record.Error),
+		State: describeState(record), Node: kv.NodeID(record.Holder), ErrorCode: record.Error.GetCode(),
+		ErrorText:  strings.TrimSuffix(record.Error.GetMessage()+": "+record.Error.GetDetail(), ": "),
 		CreateTime: convertTime(record.CreateTime), EndTime: convertTime(record.EndTime),
 		ErrorTime: convertTime(record.ErrorTime), RowCount: record.RowCount, Fraction: -1,
 	}
@@ -99,19 +102,31 @@ func loadStatus(ctx context.Context, txn kv.Txn, record *jobspb.Record) (Status,
 		return status, nil
 	}
 	checkpoints, _, err := scanMessages[jobspb.Checkpoint](ctx, txn, getKey(checkpointIndex, record.Id))
-	totals, remainingBytes := sumTotals(checkpoints), int64(0)
+	totals := sumTotals(checkpoints)
+	var remaining []*jobspb.Span
 	for _, checkpoint := range checkpoints {
 		if record.State == jobspb.State_RUNNING && time.Since(convertTime(checkpoint.Time)) < maxRateAge {
 			status.RowsPerSecond += checkpoint.RowsPerSecond
 		}
-		for _, span := range checkpoint.Remaining {
-			remainingBytes += span.EstimatedBytes
+		remaining = append(remaining, checkpoint.Remaining...)
+	}
+	status.RowCount, status.Fraction = totals.RowCount, estimateFraction(totals.ByteCount, remaining)
+	return status, err
+}
+
+// estimateFraction returns Status.Fraction. A span without an estimate counts as the mean of the others.
+func estimateFraction(processedBytes int64, remaining []*jobspb.Span) float64 {
+	var remainingBytes, estimateCount float64
+	for _, span := range remaining {
+		if span.EstimatedBytes > 0 {
+			remainingBytes, estimateCount = remainingBytes+float64(span.EstimatedBytes), estimateCount+1
 		}
 	}
-	if status.RowCount = totals.RowCount; totals.ByteCount > 0 {
-		status.Fraction = float64(totals.ByteCount) / float64(totals.ByteCount+remainingBytes)
+	if processedBytes == 0 || len(remaining) > 0 && estimateCount == 0 {
+		return -1
 	}
-	return status, err
+	remainingBytes *= float64(len(remaining)) / max(estimateCount, 1)
+	return min(float64(processedBytes)/(float64(processedBytes)+remainingBytes), maxActiveFraction)
 }
 
 func (r *Registry) trimHistory(ctx context.Context) error {

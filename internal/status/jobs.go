@@ -52,13 +52,10 @@ func (p *Page) listJobs(ctx context.Context, user string) []Job {
 	for _, status := range statuses[:min(len(statuses), maxListedJobs)] {
 		job := Job{
 			ID: status.ID, Kind: status.Kind, State: status.State, Description: status.Description,
-			RowCount: status.RowCount, RowsPerSecond: status.RowsPerSecond,
+			RowCount: status.RowCount, RowsPerSecond: status.RowsPerSecond, LastError: status.ErrorText,
 		}
 		if status.Fraction >= 0 {
 			job.Fraction = &status.Fraction
-		}
-		if status.Error != nil {
-			job.LastError = status.Error.Error()
 		}
 		listed = append(listed, job)
 	}

@@ -62,8 +62,8 @@ func listJobs(c *exec.Context) (rows [][]types.Value, err error) {
 		if job.Fraction >= 0 {
 			percent = types.NewFloat(math.Floor(1000*job.Fraction) / 10)
 		}
-		if job.Error != nil {
-			message, code = types.NewString(job.Error.Error()), types.NewString(pgerror.GetCode(job.Error))
+		if job.ErrorCode != "" {
+			message, code = types.NewString(job.ErrorText), types.NewString(job.ErrorCode)
 		}
 		rows = append(rows, []types.Value{
 			newInteger(job.ID), types.NewString(job.Kind), types.NewString(job.State), types.NewString(job.Description),

@@ -232,3 +232,21 @@ func TestS22SchemaChangeInABlockOutlastsOneStep(t *testing.T) {
 		expectRefusal(t, long, "COMMIT", "40001")
 	})
 }
+
+func TestDropOfARegionIsUndoneByACancellationAndOutlivesItsGateway(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
+		result := startDrop(t, cluster)
+		waitForState(t, connection, "eu-west", "closed")
+		servertest.Execute(t, connection, "SELECT regionsql.cancel_job(job_id) FROM regionsql.jobs WHERE kind = 'region drop'")
+		testutil.ExpectError(t, <-result, "canceling job")
+		servertest.Execute(t, connection, "INSERT INTO visits VALUES ('eu-west', 1)")
+		servertest.Execute(t, connection, "DELETE FROM visits")
+
+		result = startDrop(t, cluster)
+		waitForState(t, connection, "eu-west", "closing")
+		cluster.Restart(1)
+		<-result
+		servertest.WaitUntilTrue(t, cluster.Connect(2), 2*time.Minute, `SELECT state = 'succeeded'
+			AND 'eu-west' NOT IN (SELECT region FROM regionsql.regions) FROM regionsql.jobs WHERE kind = 'region drop'`)
+	})
+}
