@@ -68,6 +68,7 @@
 | [Large reports](large-reports.md) | Forwarding long queries, and spilling to disk |
 | [Stored expressions](stored-expressions.md) | Lost parentheses, and the parser's stack |
 | [Online schema changes](online-schema-changes.md) | Backfills and validation beside writers |
+| [Jobs](jobs.md) | Leases without heartbeats, checkpoints per region, and pacing |
 | [Schema changes that conflict only with their users](schema-conflicts.md) | Narrowing a transaction's read of the schema |
 | [System catalogs and pg_dump](catalog-and-dumps.md) | Dumps that restore into both PostgreSQL and regionsql |
 | [Access control](access-control.md) | `REVOKE` in open transactions, and logins during a partition |

@@ -19,7 +19,7 @@ machine per column, index and constraint, was not built.
 - A batch reads a list of keys, not a span, so inserts do not conflict with it.
 - To publish, the statement runs again on the current catalog with the same OIDs, and must produce the same target.
   That finds name clashes and new dependents with no extra code.
-- A change whose gateway died is rolled back, not resumed: its client has already lost the connection.
+- A change whose gateway died is rolled back, not resumed: its client has already lost the connection. [Jobs](jobs.md) later replaced that.
 - The version is random, not a counter. A counter would give a rolled-back catalog and the next committed one the same cache key.
 
 ## Measurements
