@@ -45,8 +45,8 @@ type completion struct {
 	isSuspended bool
 	// staleTimestamp is the read timestamp of a bounded-stale query.
 	staleTimestamp hlc.Timestamp
-	// job runs after the commit.
-	job *ddl.Job
+	// unfinished runs after the commit.
+	unfinished *ddl.Command
 	// result may have a row that is known only after the commit.
 	result executor.Result
 }
@@ -161,9 +161,9 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 	if err := outcome.result.WriteCommittedRow(&s.output); err != nil {
 		return err
 	}
-	if outcome.job != nil {
+	if outcome.unfinished != nil {
 		s.txn.Request.IsIrreversible = true
-		if err := outcome.job.Run(s.execution.Ctx); err != nil {
+		if err := outcome.unfinished.Run(s.execution.Ctx); err != nil {
 			return err
 		}
 	}

@@ -2,15 +2,18 @@ package sql
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/settings"
 )
 
@@ -20,6 +23,7 @@ var errJobHasNoClient = pgerror.Unsupported("a function that needs the client's 
 func (s *Session) describeSession() *jobspb.Session {
 	state := &jobspb.Session{
 		Database: s.database.OID, SessionRole: s.settings.SessionRole, GatewayRegion: s.execution.Session.GatewayRegion(),
+		ProcessId: s.pid,
 	}
 	state.Role, state.Settings = s.settings.Export()
 	return state
@@ -68,11 +72,16 @@ func (j jobSessions) RunRequest(
 	defer j.engine.releasePID(pid)
 	holder := j.engine.locks.NewHolder(jobLockOwner{x}, pid, state.Database)
 	defer holder.Close()
+	holder.ClientPID = state.ProcessId
 	x.Txn.Locks, x.Txn.ProcessID = holder, pid
-	return run(&ddl.Request{
+	err = run(&ddl.Request{
 		Context: &x.Context, Environment: x.NewEnvironment(parsed.Source), Statement: parsed.Node, IsImplicit: true,
 		LockTimeout: x.Settings.LockTimeout, RunWithTableLocks: x.Txn.RunWithTableLocks,
 	})
+	if errors.Is(err, sessionlock.ErrDeadlock) {
+		return jobs.MarkFinal(err) // The client keeps its locks until the job ends.
+	}
+	return err
 }
 
 // jobLockOwner implements sessionlock.Session. A job only uses tables, and so has no lease whose loss would end it.

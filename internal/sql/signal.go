@@ -93,8 +93,7 @@ func (e *Engine) applySignal(message *signal) signalOutcome {
 
 // canInspect reports whether the user may see and signal the sessions of role.
 func (s *Session) canInspect(role schema.OID) bool {
-	user := s.settings.GetUser()
-	return s.getCatalog().IsSuperuser(user) || s.getCatalog().HasPrivilegesOf(user, role) && !s.getCatalog().IsSuperuser(role)
+	return s.getCatalog().CanManageWorkOf(s.settings.GetUser(), role)
 }
 
 func (s *Session) newSignal(pid int32, terminates bool) *signal {

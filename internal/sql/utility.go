@@ -148,7 +148,7 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
-	if change.Job == nil {
+	if change.Unfinished == nil {
 		if err := s.refreshPortalCatalog(); err != nil {
 			return completion{}, err
 		}
@@ -160,7 +160,7 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 		}
 		s.writeNotice(severity, notice)
 	}
-	return completion{command: change.Tag, rowCount: NoRowCount, job: change.Job}, nil
+	return completion{command: change.Tag, rowCount: NoRowCount, unfinished: change.Unfinished}, nil
 }
 
 func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, error) {

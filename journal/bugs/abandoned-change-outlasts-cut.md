@@ -7,4 +7,4 @@ The heartbeat row then expired together with the same garbage again.
 
 **Fix.** Each kind of row has its own collector, and the rows of one claim are processed concurrently, so none is skipped.
 
-**Test.** `TestUnreachableGarbageDelaysNoRollback`.
+**Test.** `TestUnreachableGarbageDelaysNoSchemaChange`.

@@ -7,5 +7,6 @@ var jobMutations = []mutation{
 	{"jobs", "TestX2JobRecordsOnlyExportedWork", "jobs/checkpoint.go", "\t\tp.requireExport(txn)\n", ""},
 	{"jobs", "TestOnlyTransientErrorsAreRetried", "jobs/worker.go", "remaining.Start = batch.firstKey", ""},
 	{"jobs", "TestRecordOfALaterFormatIsKeptButNotRun", "jobs/storage.go", "formatVersion = 1", "formatVersion = 2"},
+	{"jobs", "TestDeadlockThroughTheClientOfAJobIsDetected", "sql/sessionlock/deadlock.go", " && h.ClientPID == 0", ""},
 	{"jobs", "TestJobFollowsAMovedRange", "jobs/spans.go", "d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})", ""},
 }

@@ -150,6 +150,7 @@ type Session struct {
 	Role          uint32            `protobuf:"varint,3,opt,name=role,proto3" json:"role,omitempty"`
 	Settings      map[string]string `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	GatewayRegion string            `protobuf:"bytes,5,opt,name=gateway_region,json=gatewayRegion,proto3" json:"gateway_region,omitempty"`
+	ProcessId     int32             `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *Session) GetGatewayRegion() string {
 		return x.GatewayRegion
 	}
 	return ""
+}
+
+func (x *Session) GetProcessId() int32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 // Choice is a value that a statement generated, such as an OID.
@@ -496,13 +504,15 @@ const file_payloads_proto_rawDesc = "" +
 	"\fforeign_keys\x18\b \x03(\rR\vforeignKeys\x12*\n" +
 	"\x11global_fence_time\x18\t \x01(\x03R\x0fglobalFenceTime\x128\n" +
 	"\x18lock_timeout_nanoseconds\x18\n" +
-	" \x01(\x03R\x16lockTimeoutNanoseconds\"\x83\x02\n" +
+	" \x01(\x03R\x16lockTimeoutNanoseconds\"\xa2\x02\n" +
 	"\aSession\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\rR\bdatabase\x12!\n" +
 	"\fsession_role\x18\x02 \x01(\rR\vsessionRole\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\rR\x04role\x12A\n" +
 	"\bsettings\x18\x04 \x03(\v2%.regionsql.jobs.Session.SettingsEntryR\bsettings\x12%\n" +
-	"\x0egateway_region\x18\x05 \x01(\tR\rgatewayRegion\x1a;\n" +
+	"\x0egateway_region\x18\x05 \x01(\tR\rgatewayRegion\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x06 \x01(\x05R\tprocessId\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +

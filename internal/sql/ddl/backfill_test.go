@@ -36,7 +36,7 @@ func (s delayingSession) Begin(options kv.TxnOptions) kv.Txn {
 }
 
 func TestConcurrentBatchesAreBoundedInBytes(t *testing.T) {
-	const maxTransactionCount = 17 // Batches of at least 1 MiB, and the job's heartbeat.
+	const maxTransactionCount = 17 // Batches of at least 1 MiB, and the job's checkpoint.
 	synctest.Test(t, func(t *testing.T) {
 		store := &delayingStore{Store: kvtest.NewStore(), onWait: func(waitingCount int64) {
 			if waitingCount == maxTransactionCount+1 {

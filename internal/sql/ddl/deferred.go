@@ -38,7 +38,7 @@ func hasRegionKey(relation *schema.Table, oid schema.OID) bool {
 // requireNoDeferredViolation reads the rows of child as they were stored before the statement.
 func (s *statement) requireNoDeferredViolation(child *schema.Table, key schema.OID) {
 	modes := exec.ConstraintModes{exec.AllConstraints: true, key: false}
-	err := dml.VerifyDeferredKeys(s.job.newEnvironment(s.base), s.Context, modes)
+	err := dml.VerifyDeferredKeys(s.command.newEnvironment(s.base), s.Context, modes)
 	if pgerror.GetCode(err) == pgerrcode.ForeignKeyViolation {
 		fail(pgerrcode.ObjectInUse, `cannot ALTER TABLE "%s" because it has pending trigger events`, child.Name)
 	}

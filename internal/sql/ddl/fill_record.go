@@ -44,7 +44,7 @@ func (s *statement) recordFill() {
 	if !source.HasStorage(target.PrimaryIndex().StorageID) || len(source.Change.Fill) == 0 || target.Locality.Kind == schema.Global {
 		return
 	}
-	inputs := pgerror.Must(dml.FindChangeInputs(s.job.newEnvironment(s.base), s.Context, source))
+	inputs := pgerror.Must(dml.FindChangeInputs(s.command.newEnvironment(s.base), s.Context, source))
 	used := s.base.Edit()
 	for _, role := range s.base.ListRoles() {
 		used.Remove(role.OID)

@@ -172,7 +172,7 @@ func (b *tableBuilder) addIndex(index schema.Index, label string) {
 
 func (b *tableBuilder) dropViewsOnPrimaryKey(d *dropper) {
 	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
-		if plan.NeedsPrimaryKey(*b.job.newEnvironment(b.base), b.base.GetTable(view.OID), b.table.OID) {
+		if plan.NeedsPrimaryKey(*b.command.newEnvironment(b.base), b.base.GetTable(view.OID), b.table.OID) {
 			d.dropDependentRelation(view)
 		}
 	}

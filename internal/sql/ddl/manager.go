@@ -2,7 +2,7 @@
 //
 // A statement edits a copy of the catalog and saves it in the client's transaction. If it has to
 // visit the rows of a table, it does so in that transaction too, unless it is the only statement and
-// the table has rows. Then it commits only a schema.Change, and a Job visits the rows in batches and
+// the table has rows. Then it commits only a schema.Change, and a job (online_change.go) visits the rows and
 // runs the statement a second time to publish the result. A block that the client keeps open saves its edits
 // only when it commits (pending.go).
 //
@@ -97,7 +97,7 @@ type Request struct {
 	RunQuery func(query *exec.Statement, visit func(row []types.Value) error) error
 	// DescribeSession returns what Sessions needs. It is called only if IsImplicit is set.
 	DescribeSession func() *jobspb.Session
-	// RunWithTableLocks calls run, which commits a transaction of a Job, until its TableLocker finds no conflict.
+	// RunWithTableLocks calls run, which commits a transaction of a Command, until its TableLocker finds no conflict.
 	RunWithTableLocks func(statement *pg_query.Node, run func(TableLocker) error) error
 }
 
@@ -112,30 +112,30 @@ type Result struct {
 	ChangedRelations []schema.OID
 	// LockedRelations adds the existing parents of the foreign keys that it added or dropped.
 	LockedRelations []schema.OID
-	// Job, unless nil, completes the statement. The caller commits and then runs it.
-	Job *Job
+	// Unfinished, unless nil, completes the statement. The caller commits and then runs it.
+	Unfinished *Command
 }
 
 // Execute runs request in its transaction.
 func (m *Manager) Execute(request *Request) (*Result, error) {
-	job := m.newJob(request)
+	command := m.newCommand(request)
 	var s *statement
 	err := pgerror.Catch(func() {
 		if request.Pending != nil {
-			s = job.startPending(request.Context.Ctx, request.Context.Txn, request.Pending)
+			s = command.startPending(request.Context.Ctx, request.Context.Txn, request.Pending)
 		} else {
-			s = job.start(request.Context.Ctx, request.Context.Txn)
+			s = command.start(request.Context.Ctx, request.Context.Txn)
 		}
 		s.checkDeferredRegionKeys()
 	})
 	if errors.Is(err, errChangeInProgress) && request.IsImplicit {
-		return &Result{Tag: GetTag(request.Statement), Job: job}, nil
+		return &Result{Tag: GetTag(request.Statement), Unfinished: command}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	if job.staged != nil {
-		s.result.Job = job
+	if command.staged != nil {
+		s.result.Unfinished = command
 	}
 	return &s.result, nil
 }

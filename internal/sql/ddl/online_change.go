@@ -122,7 +122,7 @@ func (m *Manager) runOnlineChange(ctx context.Context, job *jobs.Execution) erro
 	return m.config.Sessions.RunRequest(ctx, change.Session, m.loadCatalog(ctx, job), change.Statement,
 		func(request *Request) error {
 			setStartTime(request.Context, source)
-			repeated := m.newJob(request)
+			repeated := m.newCommand(request)
 			return repeated.commitEdits(ctx, func(txn kv.Txn) *statement {
 				s := repeated.newLockingStatement(ctx, txn)
 				s.publishChange(change, job)

@@ -83,7 +83,7 @@ func (p *Pending) rebase(ctx context.Context, txn kv.Txn, base *schema.Catalog) 
 	rebased := *p
 	rebased.statements, rebased.base, rebased.catalog = nil, base, base
 	for _, original := range p.statements {
-		repeated := original.job.newStatement(ctx, txn, rebased.catalog)
+		repeated := original.command.newStatement(ctx, txn, rebased.catalog)
 		repeated.choices = slices.Clip(original.choices)
 		err := pgerror.Catch(repeated.editCatalog)
 		pgerror.Raise(context.Cause(ctx))
@@ -151,14 +151,14 @@ func (p *Pending) Save(ctx context.Context, txn kv.Txn) error {
 }
 
 // startPending runs the statement in txn, and adds it to p instead of saving it.
-func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *statement {
-	p.rebase(ctx, txn, pgerror.Must(j.manager.catalogs.GetCatalog(ctx, txn)))
-	j.manager.requireLatestCatalog(ctx, p.base)
-	s := j.newStatement(ctx, txn, p.catalog)
-	s.generateOID = func() schema.OID { return p.takeOID(ctx, j) }
+func (c *Command) startPending(ctx context.Context, txn kv.Txn, p *Pending) *statement {
+	p.rebase(ctx, txn, pgerror.Must(c.manager.catalogs.GetCatalog(ctx, txn)))
+	c.manager.requireLatestCatalog(ctx, p.base)
+	s := c.newStatement(ctx, txn, p.catalog)
+	s.generateOID = func() schema.OID { return p.takeOID(ctx, c) }
 	s.editCatalog()
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
-	j.manager.requireLatestCatalog(ctx, p.base)
+	c.manager.requireLatestCatalog(ctx, p.base)
 	s.ensurePartitions()
 	s.createSerialRecords()
 	if s.runQuery != nil {
@@ -182,21 +182,21 @@ func (m *Manager) requireLatestCatalog(ctx context.Context, catalog *schema.Cata
 }
 
 // takeOID reserves OIDs in a transaction of its own, twice as many each time.
-func (p *Pending) takeOID(ctx context.Context, j *Job) schema.OID {
+func (p *Pending) takeOID(ctx context.Context, c *Command) schema.OID {
 	if p.nextOID == p.endOID {
 		count := max(2*p.reservedOIDCount, minReservedOIDCount)
-		p.nextOID = j.reserveOIDs(ctx, count)
+		p.nextOID = c.reserveOIDs(ctx, count)
 		p.endOID, p.reservedOIDCount = p.nextOID+count, count
 	}
 	p.nextOID++
 	return p.nextOID - 1
 }
 
-func (j *Job) reserveOIDs(ctx context.Context, count schema.OID) (first schema.OID) {
-	timeout := min(cmp.Or(j.request.LockTimeout, reservationLockTimeout), reservationLockTimeout)
-	err := j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+func (c *Command) reserveOIDs(ctx context.Context, count schema.OID) (first schema.OID) {
+	timeout := min(cmp.Or(c.request.LockTimeout, reservationLockTimeout), reservationLockTimeout)
+	err := c.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		txn.BeginStatement(kv.StatementOptions{LockTimeout: timeout})
-		first = pgerror.Must(pgerror.Must(j.manager.catalogs.LockCatalog(ctx, txn)).ReserveOIDRange(txn, count))
+		first = pgerror.Must(pgerror.Must(c.manager.catalogs.LockCatalog(ctx, txn)).ReserveOIDRange(txn, count))
 	})
 	code := pgerror.GetCode(err)
 	if code == pgerrcode.LockNotAvailable || code == pgerrcode.StatementCompletionUnknown {

@@ -138,7 +138,7 @@ func listRowSpans(source *schema.Table, regions []string) []kv.Span {
 // runRowWork does all of it in the statement's transaction.
 func (s *statement) runRowWork() {
 	source := s.rowWork.source
-	pgerror.Raise(s.rowWork.run(s.job.newEnvironment(s.base), s.Context, source, s.readAllRows(source)))
+	pgerror.Raise(s.rowWork.run(s.command.newEnvironment(s.base), s.Context, source, s.readAllRows(source)))
 	s.validateLateKeys()
 }
 

@@ -25,7 +25,7 @@ var errConcurrentChange = pgerror.New(pgerrcode.ObjectInUse,
 type statement struct {
 	Request
 	manager  *Manager
-	job      *Job
+	command  *Command
 	base     *schema.Catalog
 	editor   *schema.Editor
 	resolver *schema.Resolver

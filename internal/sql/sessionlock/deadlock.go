@@ -123,6 +123,7 @@ type edge struct {
 
 // findCycle returns a path of waits from this session back to it, or nil. It does not pass through a session
 // that began to wait for an advisory or table lock later, so only the latest waiter of a cycle finds it.
+// A job does pass, because no other waiter can find a cycle through its client.
 // Row locks are as of notBefore or later.
 func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
 	isVisited := map[int32]bool{unknownOwner.getPID(): true}
@@ -140,10 +141,13 @@ func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
 			if isVisited[blocker.getPID()] {
 				continue
 			}
+			if blocker.getPID() == h.ClientPID {
+				return path
+			}
 			isVisited[blocker.getPID()] = true
 			next := h.manager.fetchWait(ctx, blocker, notBefore)
 			isLater := cmp.Or(cmp.Compare(next.start, h.wait.start), cmp.Compare(blocker.getPID(), h.PID)) > 0
-			if isLater && !next.isForRow {
+			if isLater && !next.isForRow && h.ClientPID == 0 {
 				continue
 			}
 			if rest := search(next); rest != nil {

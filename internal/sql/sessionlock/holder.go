@@ -52,6 +52,8 @@ type Options struct {
 type Holder struct {
 	PID      int32
 	Database schema.OID
+	// ClientPID is set for a job. It is the session that awaits the job, and so waits for whatever this holder does.
+	ClientPID int32
 
 	manager *Manager
 	session Session

@@ -10,7 +10,7 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
-func TestUnreachableGarbageDelaysNoRollback(t *testing.T) {
+func TestUnreachableGarbageDelaysNoSchemaChange(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
@@ -21,7 +21,7 @@ func TestUnreachableGarbageDelaysNoRollback(t *testing.T) {
 				"CREATE TABLE dropped (region text) WITH (locality = 'regional_by_row', region_column = 'region')")
 			servertest.Execute(t, survivor, "DROP TABLE dropped")
 		}
-		time.Sleep(30 * time.Second) // The garbage rows then expire just before the heartbeat row.
+		time.Sleep(30 * time.Second) // The collections are then due during the change.
 		var client sync.WaitGroup
 		client.Go(func() { victim.Exec(t.Context(), "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid() UNIQUE") })
 		for loadTable(t, store).Change == nil {
@@ -32,7 +32,7 @@ func TestUnreachableGarbageDelaysNoRollback(t *testing.T) {
 		client.Wait()
 		time.Sleep(45 * time.Second)
 		if loadTable(t, store).Change != nil {
-			t.Error("the change is not rolled back 45 s after the crash of its gateway")
+			t.Error("the change has not ended 45 s after the crash of its gateway")
 		}
 	})
 }

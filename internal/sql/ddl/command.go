@@ -1,0 +1,132 @@
+package ddl
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+)
+
+// changePollInterval is how often a statement that waits for another schema change tries again.
+const changePollInterval = 500 * time.Millisecond
+
+// Command is a Request with a copy of its session's state, from which its statement can run again. Its Run is the part
+// that follows the client's transaction: the wait for another schema change of the table, and for the job of this one.
+type Command struct {
+	manager     *Manager
+	request     Request
+	context     exec.Context
+	environment plan.Environment
+	// staged is the run that saved a schema.Change, or nil.
+	staged *statement
+}
+
+func (m *Manager) newCommand(request *Request) *Command {
+	return &Command{manager: m, request: *request, context: *request.Context, environment: *request.Environment}
+}
+
+// newContext returns the session's context for a statement of txn.
+func (c *Command) newContext(ctx context.Context, txn kv.Txn) *exec.Context {
+	execution := c.context
+	execution.Ctx, execution.Txn = ctx, txn
+	return &execution
+}
+
+func (c *Command) newEnvironment(catalog *schema.Catalog) *plan.Environment {
+	environment := c.environment
+	environment.Catalog, environment.Regions = catalog, c.manager.getRegions(catalog)
+	return &environment
+}
+
+func (c *Command) newLockingStatement(ctx context.Context, txn kv.Txn) *statement {
+	return c.newStatement(ctx, txn, pgerror.Must(c.manager.catalogs.LockCatalog(ctx, txn)))
+}
+
+func (c *Command) newStatement(ctx context.Context, txn kv.Txn, base *schema.Catalog) *statement {
+	s := &statement{Request: c.request, manager: c.manager, base: base, editor: base.Edit(), user: c.environment.User}
+	s.Context, s.Environment = c.newContext(ctx, txn), c.newEnvironment(s.editor.Catalog)
+	s.Context.Regions = s.Environment.Regions
+	s.command, s.generateOID = c, s.editor.AllocateOID
+	s.resolver = s.Environment.NewResolver()
+	return s
+}
+
+func (s *statement) editCatalog() {
+	var edit func()
+	s.result.Tag, edit = dispatchStatement(s, s.Statement)
+	edit()
+	s.checkNoChangeInProgress()
+}
+
+// start runs the statement in txn, either completely or up to saving its schema.Change.
+func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
+	c.staged = nil
+	s := c.newLockingStatement(ctx, txn)
+	s.editCatalog()
+	pgerror.Raise(s.editor.LockChanged(ctx, txn))
+	s.createSerialRecords()
+	if s.runQuery != nil {
+		s.runQuery()
+	}
+	if work := s.rowWork; work != nil {
+		s.ensurePartitions()
+		ctx := kv.WithUnavailableTimeout(ctx, c.context.Timeouts.UnavailableTimeout)
+		if s.IsImplicit && work.isOnline && pgerror.Must(c.manager.hasRows(ctx, work.source)) {
+			s.editor.Revert()
+			s.editor.Put(work.source)
+			s.createJob()
+			c.staged = s
+		} else {
+			s.runRowWork()
+			s.recordFill()
+		}
+	}
+	s.save()
+	return s
+}
+
+func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn)) error {
+	return kv.RunTransaction(ctx, m.store.NewSession(), options, func(txn kv.Txn) error {
+		return pgerror.Catch(func() { body(txn) })
+	})
+}
+
+// commitEdits runs edit in a transaction that respects the table locks of other sessions.
+func (c *Command) commitEdits(ctx context.Context, edit func(kv.Txn) *statement) error {
+	return c.request.RunWithTableLocks(c.request.Statement, func(lockTables TableLocker) error {
+		return c.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+			txn.BeginStatement(kv.StatementOptions{LockTimeout: c.request.LockTimeout})
+			pgerror.Raise(lockTables(txn, edit(txn).result.LockedRelations))
+		})
+	})
+}
+
+// Run completes the statement. After an error other than 40003 the schema is as it was before.
+func (c *Command) Run(ctx context.Context) error {
+	for waitStart := time.Now(); c.staged == nil; {
+		if timeout := c.request.LockTimeout; timeout > 0 && time.Since(waitStart) >= timeout {
+			return pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+		}
+		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil {
+			return err
+		}
+		err := c.commitEdits(ctx, func(txn kv.Txn) *statement { return c.start(ctx, txn) })
+		if !errors.Is(err, errChangeInProgress) && (err != nil || c.staged == nil) {
+			return err
+		}
+	}
+	return c.manager.config.Jobs.Await(ctx, c.staged.rowWork.source.Change.ID)
+}
+
+// rollBackChange removes the change changeID, unless it has ended, and fails its job.
+func (m *Manager) rollBackChange(ctx context.Context, oid schema.OID, changeID int64) error {
+	return m.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) { removeChange(editor, oid, changeID) })
+}
