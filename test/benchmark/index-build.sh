@@ -54,9 +54,9 @@ get_url() { jq -r --arg region "$1" '[.nodes[] | select(.region == $region)][0].
 measure_shop() {
   # The command fails if the run misses the objective.
   "$binary" workload run shop --cluster "$directory/cluster/cluster.json" --rate "${CHECKOUT_RATE:-300}" --duration 20s \
-    > "$directory/report" || true
+    > "$directory/report" 2>&1 || true
   echo "$1:"
-  grep -i -E 'p99|checkout|fail' "$directory/report"
+  grep -E '^region|local checkout|^Checkouts|^Checks' "$directory/report"
 }
 
 case $mode in
