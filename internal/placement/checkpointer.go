@@ -6,32 +6,47 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
-	"regionsql/internal/topology"
+	"regionsql/internal/kv/protocol"
 )
 
-// decommissionFlushInterval lets a decommissioning witness delete its log soon after it has been replaced.
-const decommissionFlushInterval = 5 * time.Second
+// eagerCheckpointDuration exceeds the time from applying an entry to storing a checkpoint that covers it.
+const eagerCheckpointDuration = 4 * protocol.FlushDelay
 
-// checkpointer makes the checkpoints of this node's standbys durable while a change of placement waits for that.
-// Otherwise the store does so only about once a minute.
+// checkpointer makes the checkpoints of this node's standbys durable at once after a change of their group's witnesses
+// or standbys. The old ones keep their data until then, and the store does so by itself only about once a minute.
 type checkpointer struct {
 	*Controller
-	standbyGroups []kv.GroupID
-	flushedAt     time.Time
+	changes map[kv.GroupID]exportChange
+}
+
+// exportChange holds the standbys and witnesses of a group, and when this node first saw them.
+type exportChange struct {
+	nodes []kv.NodeID
+	time  time.Time
 }
 
 func (c *checkpointer) runRound(context.Context) (err error) {
-	view, previous, hasNewStandby := c.Registry.Get(), c.standbyGroups, false
-	c.standbyGroups = nil
-	for _, group := range view.ListGroups() {
-		if slices.Contains(group.Standbys, c.Host.Node) {
-			c.standbyGroups = append(c.standbyGroups, group.ID)
-			hasNewStandby = hasNewStandby || !slices.Contains(previous, group.ID)
+	previous, needsFlush := c.changes, false
+	c.changes = map[kv.GroupID]exportChange{}
+	for _, group := range c.Registry.Get().ListGroups() {
+		if !slices.Contains(group.Standbys, c.Host.Node) {
+			continue
+		}
+		change := previous[group.ID]
+		if nodes := slices.Concat(group.Standbys, group.Witnesses); !slices.Equal(nodes, change.nodes) {
+			change = exportChange{nodes, time.Now()}
+		}
+		c.changes[group.ID] = change
+		if time.Since(change.time) < eagerCheckpointDuration {
+			store := c.Host.Engine.Group(group.ID)
+			stored, err := store.LoadState()
+			if err != nil {
+				return err
+			}
+			needsFlush = needsFlush || stored.Index > store.DurableIndex()
 		}
 	}
-	if hasNewStandby || len(c.standbyGroups) > 0 && time.Since(c.flushedAt) >= decommissionFlushInterval &&
-		slices.ContainsFunc(view.ListNodes(), (*topology.Node).IsLeaving) {
-		c.flushedAt = time.Now()
+	if needsFlush {
 		_, err = c.Host.Engine.StartFlush()
 	}
 	return err

@@ -143,3 +143,20 @@ func TestStandbyThatFillsTheWitnessesIsReplacedUnlessTheFrontierIsStalled(t *tes
 		t.Errorf("the standbys %v count as stuck while the frontier is stalled", stuck)
 	}
 }
+
+func TestDroppedRegionKeepsALogUntilAnotherWitnessContainsIt(t *testing.T) {
+	p := newCurrentExportPlanner(buildTopology(3, 1, kv.Partition{Home: 1, Class: 1}))
+	group := p.view.Groups[exportedGroup].Edit()
+	group.Standbys, group.Witnesses = []kv.NodeID{2}, []kv.NodeID{2}
+	for successor, expected := range map[witness.Range]bool{
+		{FirstIndex: checkpointIndex + 1, Closed: p.polledAt, IsContiguous: true}:     false,
+		{FirstIndex: checkpointIndex + 2, Closed: p.polledAt, IsContiguous: true}:     true,
+		{FirstIndex: checkpointIndex + 1, Closed: p.polledAt - 1, IsContiguous: true}: true,
+		{}: true,
+	} {
+		p.reports[2].Witnesses[0].Range = successor
+		if isNeeded := p.reports.isRetainedLogNeeded(p.view, group, 3); isNeeded != expected {
+			t.Errorf("beside %+v the retained log has isNeeded=%t", successor, isNeeded)
+		}
+	}
+}

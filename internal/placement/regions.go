@@ -102,17 +102,29 @@ func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID)
 	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(kv.GlobalGroup).Voters, isInRegion)
 }
 
-// hasExportedData reports whether a node of region is a standby or a witness, or still retains the log of a witness.
+// hasExportedData reports whether a node of region is a standby or a witness, or retains a log that a recovery may need.
 func (c *Controller) hasExportedData(ctx context.Context, region kv.RegionID) bool {
-	view := c.Registry.Get()
+	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	nodes := view.ListRegionNodes(region)
-	reports := c.pollNodes(ctx, nodes, reportRequest{omitsSizes: true})
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		return slices.ContainsFunc(nodes, func(node *topology.Node) bool {
-			isRetained := reports[node.ID].FindWitness(group.ID).Group != 0
-			return group.IsExportedTo(node.ID) || isRetained && len(group.Standbys) > 0
+			return group.IsExportedTo(node.ID) || reports.isRetainedLogNeeded(view, group, node.ID)
 		})
 	})
+}
+
+// isRetainedLogNeeded reports whether node, which is no witness of group any more, has a log that too few of the
+// witnesses contain. The node deletes that log only seconds later, once the standbys' checkpoints have passed it.
+func (r Reports) isRetainedLogNeeded(view *topology.Topology, group *topology.Group, node kv.NodeID) bool {
+	retained, regions := r[node].FindWitness(group.ID), map[kv.RegionID]bool{}
+	for _, witness := range group.Witnesses {
+		log := r[witness].FindWitness(group.ID)
+		if retained.IsContiguous && log.IsContiguous && log.FirstIndex <= retained.FirstIndex && log.Closed >= retained.Closed {
+			regions[view.Nodes[witness].Region] = true
+		}
+	}
+	requiredCount := max(1, view.GetExportPolicy(group.Partition.Home).EnforcedLosses)
+	return retained.Group != 0 && len(group.Standbys) > 0 && len(regions) < requiredCount
 }
 
 // planRegionRemoval returns the records that leave region without voters and read replicas, and its nodes in state.

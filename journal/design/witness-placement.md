@@ -40,6 +40,18 @@ in turn become a standby. The rule therefore needs a current frontier and no rep
 `TestRegionIsRecoverableWhileItsCopiesAreReplaced` kills witnesses and standbys, fills their disks, trims logs and moves ranges. It then destroys the home region, and on every second seed
 another one. All 200 seeds recovered whole. When old nodes were removed as soon as their successors were listed, 20 of 60 seeds failed.
 
+## Dropping a region
+
+A replaced witness deletes its log once the standbys' durable checkpoints have passed it. Waiting for that made a drop too slow for `TestSixthRegionIsAddedAndDroppedUnderTheMix`. In virtual time:
+
+| The drop waits until | Duration |
+| --- | --- |
+| The logs are deleted, and standbys sync every 5 s meanwhile | 26 to 27 s (2 runs) |
+| The logs are deleted, and standbys sync each checkpoint for 12 s after a change | 23 to 25 s (6 runs) |
+| Other witnesses contain those logs | 17 to 18 s (6 runs) |
+
+A drop uses the last rule, and a decommission the second.
+
 ## A leak that a test found
 
 `TestNoByteOfAnExcludedTableLeavesItsRegion` records all bytes that other regions receive. After a change from `export = all` to `replicated` had returned, the leader still shipped
