@@ -81,6 +81,8 @@ type TxnOptions struct {
 	MaySpeculate bool
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows 53400.
 	IsInteractive bool
+	// ForbidsBulk keeps all writes in the commit record's log entry, where the global state machine sees each one.
+	ForbidsBulk bool
 	// AllowsOversizedRows raises MaxRowBytes by MaxRowGrowthBytes, for rows that an earlier release stored.
 	AllowsOversizedRows bool
 	// ProcessID names the client's session in each Lock of the transaction.

@@ -28,18 +28,23 @@ func AddMovePartners(view *topology.Topology, groups []kv.GroupID) []kv.GroupID 
 	return slices.Compact(extended)
 }
 
-// FenceGroups fences groups and their partners in moves, which end.
+// FenceGroups commits the result of PlanFences.
 func (c *Controller) FenceGroups(ctx context.Context, groups []kv.GroupID) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
-		for _, id := range slices.DeleteFunc(AddMovePartners(view, groups), view.IsFenced) {
-			p.addChange(&topology.GroupFence{Group: id, Version: 1})
-			p.addChange(view.Groups[id].Edit()) // It conflicts with the concurrent removal of a replica.
-			partition := p.editPartition(view.Groups[id].Partition)
-			partition.Moves = slices.DeleteFunc(partition.Moves, func(m topology.Move) bool { return m.Source == id })
-		}
-		return p.listRecords(), nil
+		return c.PlanFences(view, groups), nil
 	})
+}
+
+// PlanFences returns the records that fence groups and their partners in moves, which end.
+func (c *Controller) PlanFences(view *topology.Topology, groups []kv.GroupID) []topology.Record {
+	p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+	for _, id := range slices.DeleteFunc(AddMovePartners(view, groups), view.IsFenced) {
+		p.addChange(&topology.GroupFence{Group: id, Version: 1})
+		p.addChange(view.Groups[id].Edit()) // It conflicts with the concurrent removal of a replica.
+		partition := p.editPartition(view.Groups[id].Partition)
+		partition.Moves = slices.DeleteFunc(partition.Moves, func(m topology.Move) bool { return m.Source == id })
+	}
+	return p.listRecords()
 }
 
 // StoreRecoveryPoints stores point for each exported one of the fenced groups that has none in planned, the topology

@@ -88,7 +88,7 @@ func (c *Controller) commitRecords(ctx context.Context, records []topology.Recor
 	for i, record := range records {
 		keys[i] = record.GetKey()
 	}
-	err := kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
+	err := kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{ForbidsBulk: true}, func(txn kv.Txn) error {
 		for _, id := range dependencies {
 			if group := c.Registry.Get().Groups[id]; !c.Registry.Get().IsExcluded(group.Partition) {
 				txn.RequireExport(group.Partition.Home, 0)

@@ -93,7 +93,8 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 	if err != nil {
 		return err
 	}
-	start.LostGroups, start.FencedGroups = plan.listDestroyedGroups(view)
+	destroyed, running := plan.listDestroyedGroups(view)
+	start.LostGroups, start.Topology = destroyed, codec.Append(nil, view.Merge(s.PlanFences(view, running)...))
 	if err := s.callNodes(ctx, survey{source}, start); err != nil {
 		return err
 	}
@@ -169,19 +170,19 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	if s.Registry.Get().GetGlobalFence().Time != fence.Time {
 		return replication.ErrOtherGlobalFence
 	}
+	var view topology.Topology
+	if incoming.Topology != nil {
+		if err := codec.Decode(incoming.Topology, &view); err != nil {
+			return err
+		}
+	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		for _, group := range incoming.FencedGroups {
-			s.Registry.Merge(&topology.GroupFence{Group: group, Version: 1}) // mergeTopologies passes it on.
-		}
+		s.Registry.Merge(view.ListRecords()...) // liftGlobalFence passes them on.
 		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecoveryEntry(incoming.LostGroups, fence.Time))
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:
-		var view topology.Topology
-		if err := codec.Decode(incoming.Topology, &view); err != nil {
-			return err
-		}
 		s.Registry.Merge(append(view.ListRecords(), fence, &incoming.Global.Group)...)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
@@ -47,6 +48,7 @@ func TestS21DestroyedRegionKeepsNothingThatUsedALostEntry(t *testing.T) {
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Region us-west is lost too. Its recovery keeps",
 			"not certified: the global group was lost", `Recovered region us-east.\n$`)
 		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "has its quorum")
 		expectTrue(t, connection, "SELECT price = 10 FROM prices", "SELECT sum(value) = 0 FROM counters",
 			"SELECT string_agg(orders::text, ',') = '(1,2,new)' FROM orders")
 	})
@@ -73,6 +75,43 @@ func TestX4RestartedSurvivorsKeepTheSchemaOfTheirRows(t *testing.T) {
 		requireOutput(t, cluster, survivors[0], acceptLoss("global"), "Recovered")
 		servertest.WaitUntilTrue(t, cluster.Connect(survivors[0]), 30*time.Second,
 			"SELECT state::text = 'cancelled' FROM orders WHERE total = 20")
+	})
+}
+
+// Only the read replicas in eu-west remain of some groups. Each commit of the topology exceeds the memory of a transaction.
+func TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion(t *testing.T) {
+	options := servertest.Options{NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) {
+		config.TransactionMemoryBytes = 400
+	}}
+	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(3), createCounters)
+		time.Sleep(130 * time.Second) // The witnesses release the first entries.
+		loseGlobalEntries(t, cluster, "UPDATE counters SET value = 1 WHERE region IN ('us-east', 'us-west')")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
+		wipeAndRestart(t, cluster, 1, 2)
+		for _, region := range []string{"us-east", "us-west"} {
+			requireOutput(t, cluster, 3, acceptLoss(region), "Recovered")
+			requireOutput(t, cluster, 3, acceptLoss(region), "has its quorum")
+		}
+		expectTrue(t, cluster.Connect(3), "SELECT count(*) = 3 AND sum(value) = 0 FROM counters")
+	})
+}
+
+// Node 4 has led a group of us-west, which keeps its quorum.
+func TestS21DestroyedRegionWithAQuorumAcceptsNoCommitUntilItsRecovery(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(5), destroyOthers(cluster, 5, 7)
+		servertest.Execute(t, connection, "CREATE TABLE west (id int PRIMARY KEY) WITH (home_region = 'us-west')")
+		servertest.Execute(t, connection, "INSERT INTO west VALUES (1)")
+		servertest.Execute(t, connection, "SELECT regionsql.move_range('west', 1)")
+		time.Sleep(700 * time.Millisecond)
+		servertest.Execute(t, connection, "INSERT INTO west VALUES (2)")
+		cluster.Kill(1, 2, 3, 4)
+		requireRefusal(t, cluster, 7, options, "unreachable nodes of us-west may have applied")
+		requireOutput(t, cluster, 7, destroyOthers(cluster, 7), "Recovered")
+		expectRefusal(t, connection, "INSERT INTO west VALUES (3)", "58R01")
+		requireOutput(t, cluster, 7, acceptLoss("us-west"), "Recovered")
+		expectTrue(t, connection, "SELECT array_agg(id) = '{1}' FROM west")
 	})
 }
 

@@ -91,7 +91,8 @@ type request struct {
 
 	Step  step
 	Group kv.GroupID
-	// LostGroups limits the summaries of a surviving Group to the attempts that involve one of these.
+	// LostGroups limits the summaries of a surviving Group to the attempts that involve one of these. For
+	// stepStartGlobalLog it has the groups of the destroyed regions.
 	LostGroups []kv.GroupID
 	Commits    regional.Outcomes
 	Transfer   transfer
@@ -100,8 +101,6 @@ type request struct {
 	// FirstIndex is the argument of stepReadLog.
 	FirstIndex uint64
 	Global     globalRecords
-	// LostGroups and FencedGroups are the arguments of stepStartGlobalLog.
-	FencedGroups []kv.GroupID
 	// Topology is an encoded topology.Topology, as in reply.
 	Topology []byte
 }

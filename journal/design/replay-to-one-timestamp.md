@@ -33,6 +33,12 @@ The plan needs only attempts and owned spans. It runs the same replay with the f
   committed, so no witness gets it. The longest logs are now preferred if they pass the checks for single groups.
 - **After a global recovery T is capped at the higher of F and Required.** The primary of two regions waits for no export, so its Required can exceed F, and a cap at F would refuse. Both precede every lost entry.
 
+## Bugs that the simulation found
+
+- With a small memory budget, the commit that retires the fenced groups became a bulk transaction. The global state machine does not see the rows of one, so the region stayed marked as destroyed,
+  and a repeated command recovered it again. Commits of the topology now never become bulk transactions.
+- After a global recovery the read replicas resumed their flushes, and passed the frozen F. Where the standby was lost too, that turned a possible recovery into a refusal. They now stop at F.
+
 ## What stays
 
 The design deleted the skipping of object identifiers and column numbers after a global recovery. That holds only for whole regions. In a cluster of one region, a

@@ -37,6 +37,8 @@ func (r *Replica) getStoreLimit() (limit hlc.Timestamp, isStandby bool) {
 		return 0, isStandby
 	case isStandby:
 		return frontier, true
+	case slices.Contains(r.host.GetExports().LostGroups, id):
+		return frontier, false // The standby may be lost too, and this checkpoint can replace its own.
 	}
 	return hlc.MaxTimestamp, false
 }

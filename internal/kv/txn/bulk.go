@@ -37,7 +37,7 @@ func (t *transaction) enforceMemoryBudget() error {
 	if t.lockMemoryError != nil {
 		return t.fail(t.lockMemoryError)
 	}
-	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly {
+	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly && !t.options.ForbidsBulk {
 		t.condenseReads()
 		t.byteCount = 0
 		if err := t.writes.spill(t.gateway.host.Engine); err != nil {
