@@ -88,6 +88,7 @@ func TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion(t *testing.T) {
 		time.Sleep(130 * time.Second) // The witnesses release the first entries.
 		loseGlobalEntries(t, cluster, "UPDATE counters SET value = 1 WHERE region IN ('us-east', 'us-west')")
 		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
+		time.Sleep(10 * time.Second)
 		wipeAndRestart(t, cluster, 1, 2)
 		for _, region := range []string{"us-east", "us-west"} {
 			requireOutput(t, cluster, 3, acceptLoss(region), "Recovered")
@@ -97,10 +98,11 @@ func TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion(t *testing.T) {
 	})
 }
 
-// Node 4 has led a group of us-west, which keeps its quorum.
+// Node 4 has led a group of us-west, which keeps its quorum. With k = 0, nothing else stops the commit of its move.
 func TestS21DestroyedRegionWithAQuorumAcceptsNoCommitUntilItsRecovery(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, options := cluster.Connect(5), destroyOthers(cluster, 5, 7)
+		setExportPolicy(t, cluster, "us-west", "replicated", 0)
 		servertest.Execute(t, connection, "CREATE TABLE west (id int PRIMARY KEY) WITH (home_region = 'us-west')")
 		servertest.Execute(t, connection, "INSERT INTO west VALUES (1)")
 		servertest.Execute(t, connection, "SELECT regionsql.move_range('west', 1)")
@@ -110,6 +112,11 @@ func TestS21DestroyedRegionWithAQuorumAcceptsNoCommitUntilItsRecovery(t *testing
 		requireRefusal(t, cluster, 7, options, "unreachable nodes of us-west may have applied")
 		requireOutput(t, cluster, 7, destroyOthers(cluster, 7), "Recovered")
 		expectRefusal(t, connection, "INSERT INTO west VALUES (3)", "58R01")
+		err := kv.RunTransaction(t.Context(), cluster.GetStore(7).NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
+			txn.RequireExport(2, 0)
+			return txn.Delete((&topology.Node{ID: 99}).GetKey())
+		})
+		testutil.ExpectError(t, err, "unavailable")
 		requireOutput(t, cluster, 7, acceptLoss("us-west"), "Recovered")
 		expectTrue(t, connection, "SELECT array_agg(id) = '{1}' FROM west")
 	})

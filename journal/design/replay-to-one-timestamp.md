@@ -33,11 +33,13 @@ The plan needs only attempts and owned spans. It runs the same replay with the f
   committed, so no witness gets it. The longest logs are now preferred if they pass the checks for single groups.
 - **After a global recovery T is capped at the higher of F and Required.** The primary of two regions waits for no export, so its Required can exceed F, and a cap at F would refuse. Both precede every lost entry.
 
-## Bugs that the simulation found
+## Bugs that tests found
 
 - With a small memory budget, the commit that retires the fenced groups became a bulk transaction. The global state machine does not see the rows of one, so the region stayed marked as destroyed,
   and a repeated command recovered it again. Commits of the topology now never become bulk transactions.
 - After a global recovery the read replicas resumed their flushes, and passed the frozen F. Where the standby was lost too, that turned a possible recovery into a refusal. They now stop at F.
+- The cap at Required assumed that Required is frozen with F. With k = 0 it was not: the commit of a move that had waited through the outage raised it by 21 s, and T followed.
+  A region that a global recovery has frozen now accepts no dependency above F, whatever its k.
 
 ## What stays
 

@@ -51,6 +51,8 @@ var recoveryMutations = []mutation{
 		"slices.Contains(r.host.GetExports().LostGroups, id)", "false"},
 	{"recovery", "TestS21DestroyedRegionWithAQuorumAcceptsNoCommitUntilItsRecovery", "recovery/global.go",
 		"PlanFences(view, running)", "PlanFences(view, running[:0])"},
+	{"recovery", "TestS21DestroyedRegionWithAQuorumAcceptsNoCommitUntilItsRecovery", "kv/global/frontier.go",
+		"g.inherited.IsFrozenByGlobalRecovery(view, region)", "false"},
 	{"recovery", "TestS21BackupFromTheLostPeriodIsRefused", "sql/admin/recovery_backup.go",
 		"lost.After < snapshot", "false"},
 	{"recovery", "TestS21GlobalRecoveryNeedsTheNameOfEachUnreachableRegion", "sql/admin/recovery_global.go",

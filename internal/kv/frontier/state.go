@@ -110,11 +110,11 @@ func awaitsRecoveryPoint(view *topology.Topology, group *topology.Group) bool {
 	return len(group.Voters) > 0 && view.FindRecoveryPoint(group.ID) == nil
 }
 
-// IsFrozenByGlobalRecovery reports whether region has one of LostGroups without a recovery point. That point must not
-// exceed the region's logged frontier.
+// IsFrozenByGlobalRecovery reports whether region has an exported one of LostGroups without a recovery point. That point
+// must not exceed the higher of the region's Frontier and Required.
 func (s *State) IsFrozenByGlobalRecovery(view *topology.Topology, region kv.RegionID) bool {
 	return slices.ContainsFunc(s.LostGroups, func(id kv.GroupID) bool {
 		group := view.Groups[id]
-		return group != nil && group.Partition.Home == region && awaitsRecoveryPoint(view, group)
+		return group != nil && group.Partition.Home == region && s.freezesFrontier(view, group)
 	})
 }

@@ -21,6 +21,8 @@ import (
 type exportGate struct {
 	// regions includes the proposals. unlogged has those of its entries that the open log entry has changed.
 	regions, unlogged frontier.Regions
+	// inherited is the logged state at the start of this leadership, which follows any recovery of the global group.
+	inherited *frontier.State
 	// progress starts empty, since witnesses repeat their reports.
 	progress frontier.Progress
 	// commits wait in the order of their arrival. They have taken no lock here.
@@ -30,7 +32,7 @@ type exportGate struct {
 
 func newExportGate(logged *frontier.State) exportGate {
 	return exportGate{
-		regions: maps.Collect(maps.All(logged.Regions)), unlogged: frontier.Regions{},
+		regions: maps.Collect(maps.All(logged.Regions)), unlogged: frontier.Regions{}, inherited: logged,
 		progress: frontier.Progress{}, watermarks: map[kv.GroupID]waitingWatermark{},
 	}
 }
@@ -54,6 +56,8 @@ func (g *exportGate) checkDependency(view *topology.Topology, dependency protoco
 		return protocol.Discarded
 	case dependency.Through > g.regions[region].Frontier && view.GetExportPolicy(region).EnforcedLosses > 0:
 		return protocol.NotExported
+	case dependency.Through > g.regions[region].Frontier && g.inherited.IsFrozenByGlobalRecovery(view, region):
+		return protocol.NotExported // Also with k = 0, since the region's recovery will discard that state.
 	}
 	return protocol.OK
 }
