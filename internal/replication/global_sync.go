@@ -24,7 +24,8 @@ type globalLogSync struct {
 func (g *Group) logGlobalEntries() {
 	for g.loggedIndex = max(g.loggedIndex, g.appliedIndex); g.loggedIndex < g.feed.GetLastIndex(); {
 		entries := g.feed.ListDataAfter(g.loggedIndex, maxBatchSize)
-		if !g.manager.witnessStore.Append(g.id, witness.Update{PreviousIndex: g.loggedIndex, Entries: entries}) {
+		update := witness.Update{PreviousIndex: g.loggedIndex, Entries: entries, CommittedTerm: g.committedTerm}
+		if !g.manager.witnessStore.Append(g.id, update) {
 			return
 		}
 		g.loggedIndex += uint64(len(entries))

@@ -56,6 +56,8 @@ type Group struct {
 	pendingClosed shipping.ClosedQueue
 	// shippedCommittedIndex is the highest committedIndex of a shipment, which a relay passes on while it catches up.
 	shippedCommittedIndex uint64
+	// committedTerm is the highest term of an entry that this process knows to be committed.
+	committedTerm uint64
 	// advancedAt is when the feed or closed last advanced.
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.

@@ -65,7 +65,7 @@ func (g *Group) startMember(log *raftLog) {
 	g.member = m
 	g.mustRejoin = g.mustRejoin || !g.manager.isTopologyConfirmed
 	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
-	m.copiedIndexes, m.startedAt = map[kv.NodeID]uint64{}, g.manager.now
+	m.copiedEnds, m.startedAt = map[kv.NodeID]logEnd{}, g.manager.now
 	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
 	m.isVerified = m.isNewIdentity
 	m.contactUntil = g.manager.now + shipping.StallTimeout
@@ -247,6 +247,7 @@ func (m *member) commitEntries(request *raftpb.Message) {
 	for i := range request.Entries {
 		entry := &request.Entries[i]
 		m.log.committedIndex = entry.Index
+		m.group.committedTerm = max(m.group.committedTerm, entry.Term)
 		if entry.Type == raftpb.EntryConfChange {
 			m.applyMembershipChange(entry)
 		} else if l := m.leadership; l != nil && entry.Term == l.term {

@@ -190,8 +190,8 @@ type copyState struct {
 	// checkpointIndex is durable, and zero except on a standby. witnessedClosed is what it reports as a witness.
 	checkpointIndex uint64
 	witnessedClosed hlc.Timestamp
-	// committedIndex is the last entry of either copy.
-	committedIndex uint64
+	// committed has the highest index and the highest term that either copy knows to be committed.
+	committed logEnd
 }
 
 func (*copyState) getKind() messageKind { return kindCopyState }
@@ -199,7 +199,8 @@ func (*copyState) getKind() messageKind { return kindCopyState }
 func (r *copyState) Code(c *codec.Codec) {
 	codec.Uint(c, &r.checkpointIndex)
 	codec.Int(c, &r.witnessedClosed)
-	codec.Uint(c, &r.committedIndex)
+	codec.Uint(c, &r.committed.term)
+	codec.Uint(c, &r.committed.index)
 }
 
 // presence is sent to the voters by a member that no leader contacts.

@@ -22,13 +22,13 @@ func (m *member) listUnaskedCopies() []kv.NodeID {
 		nodes = slices.Clone(manager.observerNodes)
 	}
 	return slices.DeleteFunc(nodes, func(node kv.NodeID) bool {
-		_, hasReported := m.copiedIndexes[node]
+		_, hasReported := m.copiedEnds[node]
 		return hasReported || node == manager.config.Node || m.group.isListedAsVoter(node) ||
 			!manager.config.Transport.IsReachable(node)
 	})
 }
 
-func (m *member) requestCopiedIndexes() {
+func (m *member) requestCopiedEnds() {
 	if m.manager.now >= outsideCheckDelay {
 		for _, node := range m.listUnaskedCopies() {
 			m.group.sendControl(node, new(copyStateRequest))
@@ -41,19 +41,20 @@ func (m *member) hasComparedWithCopies() bool {
 	return len(m.listUnaskedCopies()) == 0 || m.manager.now >= m.startedAt+logEndTimeout
 }
 
-// getCopiedIndex returns the highest committed index that those nodes have reported.
-func (m *member) getCopiedIndex() (highest uint64) {
-	for _, index := range m.copiedIndexes {
-		highest = max(highest, index)
+// lacksCopiedEntries reports whether a log that ends at end lacks a committed entry that those nodes have reported.
+func (m *member) lacksCopiedEntries(end logEnd) bool {
+	for _, committed := range m.copiedEnds {
+		if end.term < committed.term || end.index < committed.index {
+			return true
+		}
 	}
-	return highest
+	return false
 }
 
 // warnOfLongerCopy is called once per logEndTimeout.
 func (m *member) warnOfLongerCopy() {
-	if index := m.getCopiedIndex(); m.group.Leader() == 0 && m.log.getLastIndex() < index {
+	if m.group.Leader() == 0 && m.lacksCopiedEntries(m.log.getEnd()) {
 		m.group.logger.Error("electing no leader without the commits that a witness or read replica has; "+
-			"start the missing voters, or run regionsql region recover",
-			"last_index", m.log.getLastIndex(), "committed_index", index)
+			"start the missing voters, or run regionsql region recover", "last_index", m.log.getLastIndex())
 	}
 }

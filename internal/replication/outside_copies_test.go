@@ -3,25 +3,45 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"regionsql/internal/kv"
 )
 
 // Node 2 returns from a snapshot of its whole machine, whose markers agree with its disk.
 func TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes(t *testing.T) {
-	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
-		c.crash(2, 3)
-		node, older := c.nodes[2], c.copyDisk(2)
-		node.diskCheck, c.nodes[3].diskCheck = DiskCheckMajority, DiskCheckMajority
-		c.start(2)
-		c.write(regionalGroup, 3, 10)
-		c.waitForReports(5)
-		c.reboot(c.listNodes()...)
-		node.disk = older
-		node.savedMarkers.sequences.Clear()
-		for _, id := range c.listNodes()[3:] { // They forget the progress of node 2.
-			c.requireNoError(c.nodes[id].disk.RemoveAll("/wal"))
-		}
-		c.start(2, 3, 4, 5, 6)
-		c.requireNoLeader(2*logEndTimeout + time.Second)
-		c.requireRecovery()
-	})
+	// Each function stops one voter, which then lacks the later commits. Node 2 and the third voter go on.
+	for name, stopVoter := range map[string]func(*cluster) kv.NodeID{
+		"shorter log": func(c *cluster) kv.NodeID {
+			c.crash(3)
+			return 3
+		},
+		"longer log of an earlier term": func(c *cluster) kv.NodeID {
+			c.isolate(1)
+			for range 10 {
+				c.getMachine(1, regionalGroup).write(10, 10*time.Millisecond)
+			}
+			c.crash(1)
+			c.network.ResetConnections("node1")
+			c.network.Heal()
+			return 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessedGroup(t, func(t *testing.T, c *cluster) {
+				stopped := stopVoter(c)
+				node, older := c.nodes[2], c.copyDisk(2)
+				c.write(regionalGroup, 3, 10)
+				c.waitForReports(5)
+				c.reboot(c.listNodes()...)
+				node.disk, node.diskCheck, c.nodes[stopped].diskCheck = older, DiskCheckMajority, DiskCheckMajority
+				node.savedMarkers.sequences.Clear()
+				for _, id := range c.listNodes()[3:] { // They forget the progress of node 2.
+					c.requireNoError(c.nodes[id].disk.RemoveAll("/wal"))
+				}
+				c.start(2, stopped, 4, 5, 6)
+				c.requireNoLeader(2*logEndTimeout + time.Second)
+				c.requireRecovery()
+			})
+		})
+	}
 }

@@ -165,7 +165,7 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		}
 	case *copyState:
 		if g.member != nil {
-			g.member.copiedIndexes[from.id] = body.committedIndex
+			g.member.copiedEnds[from.id] = body.committed
 		}
 	case *shipment:
 		g.handleShipment(from.id, &body.Shipment)

@@ -65,7 +65,7 @@ func (g *Group) initializeShipping() {
 func (g *Group) getShipmentHeader() shipping.Header {
 	return shipping.Header{
 		Closed: g.closed, Leader: g.Leader(), LeaderTerm: g.leaderTerm,
-		CommittedIndex: max(g.feed.GetLastIndex(), g.shippedCommittedIndex),
+		CommittedIndex: max(g.feed.GetLastIndex(), g.shippedCommittedIndex), CommittedTerm: g.committedTerm,
 	}
 }
 
@@ -156,6 +156,7 @@ func (g *Group) handleShipment(from kv.NodeID, incoming *shipping.Shipment) {
 	isCurrent := incoming.Closed.Timestamp >= g.shippedClosed && incoming.GetLastIndex() >= incoming.CommittedIndex
 	g.shippedClosed = max(g.shippedClosed, incoming.Closed.Timestamp)
 	g.shippedCommittedIndex = max(g.shippedCommittedIndex, incoming.CommittedIndex)
+	g.committedTerm = max(g.committedTerm, incoming.CommittedTerm)
 	lastIndex := g.feed.GetLastIndex()
 	if incoming.PreviousIndex <= lastIndex && !g.hasSpaceForShipment(incoming) {
 		g.startSnapshotFetch(from) // It omits deleted rows, and can replace the old ones.

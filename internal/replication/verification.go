@@ -53,9 +53,9 @@ type verification struct {
 	// reportedVoters merges the voters that those nodes named. minVoterCount is their smallest configuration.
 	reportedVoters voterReport
 	minVoterCount  int
-	// copiedIndexes holds the reports of outside_copies.go, which are awaited from startedAt.
-	copiedIndexes map[kv.NodeID]uint64
-	startedAt     time.Duration
+	// copiedEnds holds the reports of outside_copies.go, which are awaited from startedAt.
+	copiedEnds map[kv.NodeID]logEnd
+	startedAt  time.Duration
 }
 
 // logEnd identifies the last entry of a Raft log.
@@ -157,7 +157,7 @@ func (m *member) requestDiskChecks(t tick) {
 		m.manager.sendAcceptance(m.manager.getPeer(node))
 		m.group.sendControl(node, new(logEndRequest))
 	}
-	m.requestCopiedIndexes()
+	m.requestCopiedEnds()
 	switch {
 	case !t.crosses(logEndTimeout):
 	case m.awaitsStopRecord():
@@ -223,5 +223,5 @@ func (m *member) canElect(end logEnd) bool {
 			return false
 		}
 	}
-	return end.index >= m.getCopiedIndex()
+	return !m.lacksCopiedEntries(end)
 }

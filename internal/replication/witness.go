@@ -34,7 +34,9 @@ type groupWitness struct {
 	leader        kv.NodeID
 	leaderTerm    uint64
 	isFetching    bool
-	replies       map[kv.NodeID]copyState
+	// nextSyncAt ends the period in which the shipments for readers cause no sync.
+	nextSyncAt time.Duration
+	replies    map[kv.NodeID]copyState
 }
 
 // reconcileWitness starts, updates or deletes the witness of a group, as the topology says.
@@ -147,9 +149,9 @@ func (m *Manager) handleCopyStateRequest(from kv.NodeID, id kv.GroupID) {
 
 func (m *Manager) describeCopies(id kv.GroupID) *copyState {
 	progress, g := m.witnessStore.GetProgress(id), m.groups[id]
-	reply := &copyState{witnessedClosed: progress.Closed, committedIndex: progress.LastIndex}
+	reply := &copyState{witnessedClosed: progress.Closed, committed: logEnd{progress.CommittedTerm, progress.LastIndex}}
 	if g != nil && !g.isFenced {
-		reply.committedIndex = max(reply.committedIndex, g.feed.GetLastIndex())
+		reply.committed = logEnd{max(progress.CommittedTerm, g.committedTerm), max(progress.LastIndex, g.feed.GetLastIndex())}
 	}
 	// A replica that does not know its role yet does not obey X3.
 	if g != nil && g.isListedAsStandby() {
@@ -192,9 +194,16 @@ func (w *groupWitness) handleShipment(from kv.NodeID, incoming *shipping.Shipmen
 func (w *groupWitness) appendShipped(incoming *shipping.Shipment) (isAccepted bool) {
 	lastIndex := max(w.lastIndex, incoming.GetLastIndex())
 	w.pendingClosed.Push(incoming.Closed)
+	// The readers of this node's replica raise the rate of shipments, but the frontier needs only writeCloseInterval.
+	now := w.manager.now
+	isDeferred := now < w.nextSyncAt && !w.isFetching && w.subscriber.HasReaders()
+	if !isDeferred {
+		w.nextSyncAt = now + writeCloseInterval - readCloseInterval/2
+	}
 	isAccepted = w.manager.witnessStore.Append(w.placement.ID, witness.Update{
 		PreviousIndex: incoming.PreviousIndex, Entries: incoming.Entries, LeaderTerm: w.leaderTerm,
-		Closed: max(w.pendingClosed.PopThrough(lastIndex).Timestamp, incoming.EarlierClosed.Timestamp),
+		Closed:        max(w.pendingClosed.PopThrough(lastIndex).Timestamp, incoming.EarlierClosed.Timestamp),
+		CommittedTerm: incoming.CommittedTerm, IsDeferred: isDeferred,
 	})
 	if isAccepted {
 		w.lastIndex = lastIndex

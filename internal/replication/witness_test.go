@@ -197,7 +197,11 @@ func TestReplicaSharesTheSubscriptionOfItsWitness(t *testing.T) {
 		c.write(regionalGroup, 1, 100)
 		c.getMachine(4, regionalGroup).group.NoteRead()
 		time.Sleep(500 * time.Millisecond)
+		initialCount := c.nodes[4].manager.GetWitnessStatistics().SyncCount
 		c.requireThroughout("the replica is fresh", time.Second, c.isFresh(regionalGroup, activeLag, 4))
+		if count := c.nodes[4].manager.GetWitnessStatistics().SyncCount - initialCount; count < 49 || count > 51 {
+			t.Errorf("the witness synced %d times in a second, expected once per %v", count, writeCloseInterval)
+		}
 	})
 }
 

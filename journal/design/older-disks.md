@@ -60,20 +60,19 @@ voter within that second, and the group had no leader. Answers are now collected
 ## Comparing with the witnesses of the log
 
 [Witnesses](witnesses.md) now sync each exported group's committed log, and every node syncs the global one. (In the table of options above, "witnesses" are
-today's progress observers.) A voter that is about to vote without all its peers asks those copies for their last index, and votes for no shorter log. That also
+today's progress observers.) A voter that is about to vote without all its peers asks those copies for their last committed index and term, and votes for no log that ends before either. That also
 applies when a marker or `--disk-check majority` calls the disk current. It cannot block a correct election, since any log that can win has every committed
-entry. `TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes` fails without it.
+entry. `TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes` fails without it. The first version compared only indexes, and so accepted a log with uncommitted entries of an earlier term.
 
-The voter does not append the fetched entries: a witness stores no terms or membership changes, so they would not form a Raft log. The group stays without
+The voter does not append the fetched entries: a witness stores neither the term of each entry nor membership changes, so they would not form a Raft log. The group stays without
 a leader, and `region recover` takes its longest log.
 
 What remains has no fix. A commit is lost only if all of these hold:
 
 1. One of the two voters that synced it is unreachable, and the other has lost it to a restore.
-2. No reachable node has the entry, or remembers a later frame of the restored disk. A witness also shows nothing if a reachable voter has uncommitted entries of an
-   earlier term through the same index.
+2. No reachable node has the entry, or remembers a later frame of the restored disk.
 3. The operator has passed `--disk-check majority --accept-data-loss`, or has returned the node to a machine whose marker predates its run elsewhere.
 
-With 1 and the first sentence of 2, every reachable bit equals that of a history without the commit, as under "What is impossible". The only safe rule is then to wait,
+With 1 and 2, every reachable bit equals that of a history without the commit, as under "What is impossible". The only safe rule is then to wait,
 which is the default. Under the second case of 3 the state also equals that after a killed process, and waiting there would stop every group that loses one
-voter and restarts another. The second sentence of 2 is a limit of comparing indexes only; shipping each entry's term would remove it.
+voter and restarts another.

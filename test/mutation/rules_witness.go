@@ -20,6 +20,8 @@ var witnessMutations = []mutation{
 	{"replication", "TestMemoryBoundStandbyResumesWithoutASnapshot", "replication/subscription.go",
 		"g.raiseClosed(incoming.EarlierClosed)", ""},
 	{"replication", "TestMemoryBoundStandbyResumesWithoutASnapshot", "replication/fetch.go", "!g.isListedAsStandby()", "true"},
-	{"replication", "TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes", "replication/verification.go",
-		"end.index >= m.getCopiedIndex()", "true"},
+	{"replication", "TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes", "replication/outside_copies.go",
+		"end.index < committed.index", "false"},
+	{"replication", "TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes", "replication/outside_copies.go",
+		"end.term < committed.term", "false"},
 }

@@ -12,6 +12,8 @@ type Header struct {
 	LeaderTerm uint64
 	// CommittedIndex is the last index that the source knows to be committed. It may not have that entry yet.
 	CommittedIndex uint64
+	// CommittedTerm is the term of the last entry that the source knows to be committed, or zero.
+	CommittedTerm uint64
 }
 
 // Shipment carries committed entries, possibly none, from a source to a subscriber.
@@ -38,6 +40,7 @@ func (s *Shipment) Code(c *codec.Codec) {
 	codec.Uint(c, &s.Leader)
 	codec.Uint(c, &s.LeaderTerm)
 	codec.Uint(c, &s.CommittedIndex)
+	codec.Uint(c, &s.CommittedTerm)
 	codec.Bool(c, &s.IsForWitness)
 	codec.Uint(c, &s.BaseIndex)
 	codec.Uint(c, &s.BacklogBytes)

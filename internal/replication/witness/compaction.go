@@ -51,7 +51,7 @@ func (s *Store) enforceQuota(quotaBytes int) {
 		state.ranges[i].IsContiguous = state.ranges[i].IsContiguous && state.ranges[i].FirstIndex > index
 	}
 	state.release(index)
-	s.markDirty(largest)
+	s.requestSync(largest)
 }
 
 func (s *Store) findFirstNeededFrame() (sequence uint64, totalBytes int) {
@@ -95,7 +95,7 @@ func (s *Store) selectOldBatches(firstNeeded uint64) (selected []pendingBatch) {
 	lastSequence := firstNeeded + (s.syncedSequence+1-firstNeeded)/4
 	for _, log := range s.logs {
 		if log.stateSequence != 0 && log.stateSequence <= lastSequence {
-			s.markDirty(log)
+			s.requestSync(log)
 		}
 		for _, next := range log.batches {
 			if next.frame.Sequence <= lastSequence {
@@ -112,6 +112,7 @@ func (s *Store) requeueBatch(log *groupLog, record *entriesRecord) (hasRoom bool
 	defer s.mu.Unlock()
 	if s.isCurrent(log) {
 		s.addEntries(log, record)
+		s.wake.Notify()
 	}
 	return len(s.pending) < maxRetainedFrameBytes/2
 }

@@ -46,12 +46,14 @@ func getLastRange(ranges []Range) Range {
 type Progress struct {
 	Group     kv.GroupID
 	LastIndex uint64
+	// CommittedTerm is the highest Update.CommittedTerm.
+	CommittedTerm uint64
 	// Closed is that of the last contiguous range, or zero.
 	Closed hlc.Timestamp
 }
 
 func (r *stateRecord) getProgress() Progress {
-	progress := Progress{Group: r.group, LastIndex: getLastRange(r.ranges).LastIndex}
+	progress := Progress{Group: r.group, LastIndex: getLastRange(r.ranges).LastIndex, CommittedTerm: r.committedTerm}
 	for _, next := range r.ranges {
 		if next.IsContiguous {
 			progress.Closed = max(progress.Closed, next.Closed)
@@ -71,6 +73,7 @@ type groupLog struct {
 	sizeBytes int
 	// isDirty states that accepted is due in the next frame, and isSyncing that it is in the current one.
 	isDirty, isSyncing bool
+	isReportDue        bool
 	isFenced           bool
 }
 

@@ -37,14 +37,16 @@ func (r *entriesRecord) getLastIndex() uint64 { return r.previousIndex + uint64(
 
 // stateRecord without ranges deletes the group's earlier records.
 type stateRecord struct {
-	group      kv.GroupID
-	leaderTerm uint64
-	ranges     []Range
+	group         kv.GroupID
+	leaderTerm    uint64
+	committedTerm uint64
+	ranges        []Range
 }
 
 func (r *stateRecord) Code(c *codec.Codec) {
 	codec.Uint(c, &r.group)
 	codec.Uint(c, &r.leaderTerm)
+	codec.Uint(c, &r.committedTerm)
 	codec.Messages(c, &r.ranges)
 }
 
@@ -102,5 +104,5 @@ func (s *Store) finishReplay() error {
 }
 
 func (r *stateRecord) clone() stateRecord {
-	return stateRecord{r.group, r.leaderTerm, slices.Clone(r.ranges)}
+	return stateRecord{r.group, r.leaderTerm, r.committedTerm, slices.Clone(r.ranges)}
 }

@@ -79,6 +79,10 @@ type Update struct {
 	// Closed, unless zero, must be valid for the end of the log after Entries.
 	Closed     hlc.Timestamp
 	LeaderTerm uint64
+	// CommittedTerm is the term of some committed entry, or zero.
+	CommittedTerm uint64
+	// IsDeferred leaves the sync and the report to a later update.
+	IsDeferred bool
 }
 
 // Append queues update for the next sync. It reports false if the log is fenced, or the disk is too far behind.
@@ -106,6 +110,10 @@ func (s *Store) Append(group kv.GroupID, update Update) (isAccepted bool) {
 		last.Closed, state.leaderTerm = max(last.Closed, update.Closed), max(state.leaderTerm, update.LeaderTerm)
 		s.markDirty(log)
 	}
+	state.committedTerm = max(state.committedTerm, update.CommittedTerm)
+	if log.isDirty && !update.IsDeferred {
+		s.requestSync(log)
+	}
 	return true
 }
 
@@ -119,7 +127,7 @@ func (s *Store) GetAcceptedRange(group kv.GroupID) Range {
 	return Range{}
 }
 
-// GetProgress returns what Options.OnSync has last received for group, or would have before a restart.
+// GetProgress returns the synced end of the log of group.
 func (s *Store) GetProgress(group kv.GroupID) Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,7 +152,7 @@ func (s *Store) SetCheckpoints(group kv.GroupID, indexes ...uint64) {
 		for i := range log.accepted.ranges {
 			if r := &log.accepted.ranges[i]; !r.IsContiguous && r.FirstIndex <= index+1 && index <= r.LastIndex {
 				r.IsContiguous = true
-				s.markDirty(log)
+				s.requestSync(log)
 			}
 		}
 	}
@@ -158,6 +166,7 @@ func (s *Store) Fence(group kv.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getOrCreateLog(group).isFenced = true
+	s.wake.Notify()
 }
 
 // Drop deletes the log of group, durably with the next sync.

@@ -37,6 +37,7 @@ type pendingBatch struct {
 type pendingState struct {
 	log *groupLog
 	stateRecord
+	isReportDue bool
 }
 
 // frame is the content of one sync.
@@ -48,11 +49,18 @@ type frame struct {
 	progress []Progress
 }
 
+// markDirty adds the state of log to the next frame, whenever that is written.
 func (s *Store) markDirty(log *groupLog) {
 	if !log.isDirty {
 		log.isDirty, s.dirtyLogs = true, append(s.dirtyLogs, log)
-		s.wake.Notify()
 	}
+}
+
+// requestSync has the next frame written, and the progress of log reported.
+func (s *Store) requestSync(log *groupLog) {
+	s.markDirty(log)
+	log.isReportDue = true
+	s.wake.Notify()
 }
 
 func (s *Store) addEntries(log *groupLog, record *entriesRecord) {
@@ -133,7 +141,8 @@ func (s *Store) takeFrame(f *frame) (hasWork, isStopped bool) {
 		if s.isCurrent(log) {
 			log.isDirty, log.isSyncing = false, true
 			s.pending = codec.Append(append(s.pending, kindState), &log.accepted)
-			f.states = append(f.states, pendingState{log, log.accepted.clone()})
+			f.states = append(f.states, pendingState{log, log.accepted.clone(), log.isReportDue})
+			log.isReportDue = false
 		}
 	}
 	s.dirtyLogs = s.dirtyLogs[:0]
@@ -166,7 +175,7 @@ func (s *Store) finishFrame(f *frame) {
 	for _, written := range f.states {
 		log := written.log
 		log.synced, log.stateSequence, log.isSyncing = written.stateRecord, position.Sequence, false
-		if log.dropReleasedBatches(); s.isCurrent(log) {
+		if log.dropReleasedBatches(); written.isReportDue && s.isCurrent(log) {
 			f.progress = append(f.progress, log.synced.getProgress())
 		}
 	}
