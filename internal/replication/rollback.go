@@ -75,6 +75,9 @@ type observation struct {
 	isObserved              bool
 	hasAcceptedDisk         bool
 	resultSentAt            time.Duration
+	// This node's log frame confirmationSequence has the progress of confirmedProcess.
+	confirmedProcess     uint32
+	confirmationSequence uint64
 }
 
 // drawIdentity returns a random number other than zero.
@@ -225,4 +228,14 @@ func (m *Manager) addProgressRecords() {
 func (m *Manager) addProgressRecord(p *peer) {
 	p.savedProgress = p.progress
 	m.writer.addRecord(&progressRecord{p.id, p.progress, p.previousDisks})
+}
+
+// ensureProcessSaved reports whether this node's log has the current process of p, and otherwise starts to write it.
+// A voter that forgot a process that it has confirmed would also confirm the copy of the disk that this started from.
+func (m *Manager) ensureProcessSaved(p *peer) bool {
+	if p.confirmedProcess != p.progress.process {
+		m.addProgressRecord(p)
+		p.confirmedProcess, p.confirmationSequence = p.progress.process, m.writer.pendingSequence
+	}
+	return m.writer.durableSequence >= p.confirmationSequence
 }

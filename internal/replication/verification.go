@@ -81,6 +81,9 @@ func (m *Manager) maybeProveDisk() {
 }
 
 func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
+	if !m.ensureProcessSaved(from) {
+		return // The request is repeated.
+	}
 	log, reply := m.unstartedLogs[group], new(logEndReply)
 	if g := m.groups[group]; g != nil && g.member != nil {
 		log = g.member.log

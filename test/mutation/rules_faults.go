@@ -5,6 +5,7 @@ var faultMutations = []mutation{
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "kv/host/replica.go", "AssertNoPanic(recover())", "AssertNoPanic(nil)"},
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "base/invariant/invariant.go", "AssertNoPanic(recover())", ""},
 	{"replication", "TestS12UnstartedLogReportsItsCommittedVoters", "replication/voter_report.go", "max(l.committedIndex, l.hardState.Commit)", "l.committedIndex"},
+	{"replication", "TestS12VoterRemembersTheCopyOfADiskThatItHasConfirmed", "replication/verification.go", "!m.ensureProcessSaved(from)", "false"},
 	{"replication", "TestReplicasWithStalledStoresBoundTheirBacklog", "replication/entry_memory.go", "!backlog.isExceeded", "true"},
 	{"storage", "TestWriteStallIsMeasured", "storage/stall.go", "m.writeStall = m.beginOperation()", ""},
 	{"hlc", "TestS2ClockFollowsTheErrorBoundOfTheTimeDaemon", "hlc/error_bound.go", "<= c.maxOffset/2", "<= c.maxOffset"},
