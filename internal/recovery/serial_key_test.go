@@ -86,3 +86,14 @@ func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
 			"SELECT min(number) > 3000 AND max(rank) < -7 * 3000 FROM invoices")
 	})
 }
+
+// The lost reservations of line exceed what the recovery skips, and their rows are kept.
+func TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows(t *testing.T) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE invoices (amount int, number bigserial, line smallserial)")
+		loseGlobalEntries(t, cluster, "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)")
+		recoverPartially(t, cluster, `Recovered region us-east.\nSequence \S+invoices_line_seq has not reached the value 5000 .*\nIndex`)
+		servertest.Execute(t, cluster.Connect(3), "SELECT setval('invoices_line_seq', 5000)")
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), `has its quorum.\nIndex`)
+	})
+}

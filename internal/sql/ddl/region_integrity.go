@@ -76,7 +76,7 @@ type IntegrityCheck struct {
 // rows of any region that have lost a parent there.
 func (c *IntegrityCheck) Run(ctx context.Context, editors ...*RegionEditor) error {
 	var firstErr error
-	for _, runPhase := range []func(context.Context, *RegionEditor) error{c.repairTables, c.findViolations} {
+	for _, runPhase := range []func(context.Context, *RegionEditor) error{c.repairTables, c.findLaggingSequences, c.findViolations} {
 		for _, e := range editors {
 			firstErr = cmp.Or(firstErr, runPhase(ctx, e))
 		}

@@ -234,6 +234,33 @@ func (c *IntegrityChecker) FindLastColumn(primaryPairs []kv.Pair) error {
 	return nil
 }
 
+// FindLastUnreservedValue advances last to each value of primaryPairs, in the column that owns sequence, that sequence
+// has yet to reserve. last.IsCalled is false until there is one.
+func (c *IntegrityChecker) FindLastUnreservedValue(
+	sequence *schema.Sequence, primaryPairs []kv.Pair, last *table.SequencePosition,
+) error {
+	ordinal := c.table.GetOrdinal(sequence.OwnerColumn)
+	reserved, err := table.ReadUntrackedPosition(c.state.Ctx, c.state.Txn, sequence)
+	if err != nil || ordinal < 0 || !c.table.Columns[ordinal].Type.IsInteger() {
+		return err
+	}
+	for _, pair := range primaryPairs {
+		row, _, err := c.decodeRow(pair)
+		if err != nil {
+			return err
+		}
+		if row[ordinal].IsNull() {
+			continue
+		}
+		stored := table.SequencePosition{LastValue: row[ordinal].Int(), IsCalled: true}
+		isUnreserved := stored.ClampLastValue(sequence) == stored.LastValue && stored.IsAfter(reserved, sequence)
+		if isUnreserved && (!last.IsCalled || stored.IsAfter(*last, sequence)) {
+			*last = stored
+		}
+	}
+	return nil
+}
+
 // FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, that have a lost enum label, or that
 // exceed a type whose widening is lost.
 func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
