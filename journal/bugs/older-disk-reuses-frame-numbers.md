@@ -28,3 +28,22 @@ saw the commit can tell them apart, and the observers already do that. On one ma
 
 This entry first claimed the same for any restore after a reboot. That was wrong: if only the data directory is restored, the rest of the machine differs between
 the two histories, and [a persistent marker](persistent-marker.md) records it.
+
+## Checked by a second model
+
+**The argument holds for a restored machine with `majority`, and for restored memory.** That option needs `--accept-data-loss`.
+
+**It is wrong for the other machine.** There A has no marker, so under the defaults it votes only after C has answered. C then knows of the newer process, and the histories differ.
+In virtual time, with three nodes, C was stopped at 30 points around A's start on the other machine:
+
+| C stopped | Runs | Result |
+| --- | --- | --- |
+| Before its answer | 17 | A did not vote, so nothing committed |
+| 620 ms after the start: after its answer, but before its next log frame | 1 | C accepted the original, and an acknowledged row was lost |
+| Later | 12 | The group waited for B |
+
+A voter now syncs a peer's new process before it answers (`TestS12VoterRemembersTheCopyOfADiskThatItHasConfirmed`). Of 14 runs from 600 to 750 ms, none then lost the row. A restarted voter joined about 40 ms later.
+
+From reading, A can still run on the other machine without C's answer in three ways. With `majority` there, nothing can be done. A leader that has a quorum without A confirms the disk alone, and C may stop
+before it hears from A. A stop record confirms it too, and the loss then needs all of A's other observers out of reach. Those two have fixes, which are not built or tested: the leader, or the commit that
+consumes the record, would log A's new process. "A copy of its last second" also has one, which [was rejected for its cost](persistent-marker.md).
