@@ -57,3 +57,16 @@ unreachable region, and the old majority exits once it reaches a survivor.
 **A repeated sequence value.** A reservation commits with a majority of the global voters. Waiting for every region instead would stop `nextval` whenever one is cut off. So a majority
 can hand out any number of values, or run `setval`, with no survivor knowing, and no finite skip is enough. No kept row has such a value, because T is capped, and a backup from
 the lost period is refused. For the values that only clients saw, the recovery skips 2^26 and lists the sequences.
+
+### Checked by a second model
+
+**The argument on the split holds,** and a one-way cut behaved like a complete one. But `--destroyed` guards only whole regions. In virtual time, the isolated node of a region of three, with only a global table,
+split its cluster with `--accept-data-loss` alone, after the printed warning. A leaderless regional group would make it ask for `--destroyed` or `--accept-partial-transactions`.
+
+**The argument on sequences holds only for `setval` and `RESTART`.**
+
+- For `nextval` a fix exists. Reservations could stay within the skipped distance of the last position that every region has synced. That stops `nextval` only after 2^26 values in one cut, not in every cut:
+  22 minutes at 50,000 values a second, or 2,047 values of a `smallserial`. It trades promise 5 for uniqueness beyond k, and is not built. Nor is a larger skip for `bigint` columns.
+- "No kept row has such a value" is false with `--accept-partial-transactions`, the only way in a cluster of one region. After 3,000 lost values of a `smallserial`, the check found no violation,
+  and 953 values were then stored twice. It now reports a sequence that is behind the column that owns it (`TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows`).
+  It does not advance the sequence, because an explicit key near the maximum would exhaust it. Sequences without an owner are not checked.
