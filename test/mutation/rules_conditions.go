@@ -14,7 +14,7 @@ var readSetMutations = []mutation{
 		"len(t.requiredLocks) == 0", "true"},
 	{"server", "TestLockingScanNoticesDeletionAndIdenticalInsertion", "kv/txn/recheck.go",
 		"t.aheadOfSnapshotFrom != 0", "false"},
-	{"server", "TestGuardIsNullEvenIfItsNullColumnCancelsOut", "sql/dml/escrow_request.go",
+	{"server", "TestGuardIsNullEvenIfItsNullColumnCancelsOut", "sql/dml/escrow/request.go",
 		"form.variables&(1<<i) != 0", "form.coefficients[i] != 0"},
 	{"server", "TestConditionOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"t.conditions = append(", "_ = append("},

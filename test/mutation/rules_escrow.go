@@ -40,7 +40,7 @@ var escrowMutations = []mutation{
 		"|| row.hasExclusiveHold(row.findHold(owner))", ""},
 	{"sql/dml", "TestWiderEscrowMatchesExclusiveLock", "kv/protocol/transaction.go",
 		"threshold.Minimum -= min(sumTerms(threshold.Terms, delta), 0)", ""},
-	{"sql/dml", "TestWiderEscrowMatchesExclusiveLock", "sql/dml/escrow.go",
+	{"sql/dml", "TestWiderEscrowMatchesExclusiveLock", "sql/dml/escrow/compile.go",
 		"e.assignmentChecks = append(e.assignmentChecks, conjunct)", ""},
 	{"server", "TestColumnsReadWithARemoteHoldStayLocked", "kv/regional/escrow.go",
 		"response.LockedColumns != 0", "false"},

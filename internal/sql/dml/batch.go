@@ -130,6 +130,18 @@ func (b *batch) getPrimaryKey(row []types.Value) []byte {
 	return b.otherKey
 }
 
+// readCurrentRow returns the row that the transaction has written at primaryKey, or nil if it has deleted that.
+func (b *batch) readCurrentRow(primaryKey []byte) ([]types.Value, error) {
+	var key keySet
+	key.add(primaryKey)
+	stored, err := key.fetch(b.state, 0, kv.ReadOptions{Columns: kv.AllColumns})
+	if err != nil || stored[0] == nil {
+		return nil, err
+	}
+	row := b.allocateRow()
+	return row, b.layout.Primary().NewFullDecoder().Decode(key.keys[0], stored[0], row)
+}
+
 // hasWritten reports whether the statement has already changed the stored row.
 func (b *batch) hasWritten(row []types.Value) bool {
 	return b.tracksRows && b.writtenRows.find(b.getPrimaryKey(row)) >= 0

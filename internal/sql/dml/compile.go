@@ -96,25 +96,4 @@ func newRowSource(scope *plan.Scope, node exec.Node) rowSource {
 	return rowSource{node, scope.AllocateLocal()}
 }
 
-func (r rowSource) getIterator(s *exec.State) exec.Iterator {
-	iterator := exec.GetLocal[exec.Iterator](s, r.local)
-	if *iterator == nil {
-		*iterator = s.NewIterator(r.node)
-	}
-	return *iterator
-}
-
-func (r rowSource) visitRows(s *exec.State, visit func() error) error {
-	iterator := r.getIterator(s)
-	if err := iterator.Open(); err != nil {
-		return err
-	}
-	for {
-		if ok, err := iterator.Next(); !ok {
-			return err
-		}
-		if err := visit(); err != nil {
-			return err
-		}
-	}
-}
+func (r rowSource) getIterator(s *exec.State) exec.Iterator { return s.GetIterator(r.local, r.node) }

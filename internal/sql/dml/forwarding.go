@@ -1,15 +1,10 @@
 package dml
 
 import (
-	"errors"
-
-	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 )
-
-const typicalEscrowBytes = 64
 
 // preventUselessForwarding keeps a statement with several mutations on its gateway if one of them inserts
 // into the gateway's region. Shipped to the region of its first lock, it would call back for each of those rows.
@@ -46,21 +41,6 @@ func (g *writerGroup) addInsertion(scope *plan.Scope, n *insertion) {
 	g.insertions = append(g.insertions, n)
 	if n.layout.RegionOrdinal >= 0 {
 		region := n.rows[0][n.layout.RegionOrdinal]
-		n.hasConstantRegion = !needsPlan(region) && len(exec.CollectSlots(region)) == 0
-	}
-}
-
-// maybeForwardEscrow adds request to err if that is a *kv.ForwardError, and if the result of request alone decides
-// the outcome of the transaction. The home region then need not run the statement. No request depends on
-// other rows, since none has a subquery.
-func (m *modification) maybeForwardEscrow(b *rowWriter, request *kv.Escrow, err error) {
-	target, isForwarded := errors.AsType[*kv.ForwardError](err)
-	if !isForwarded {
-		return
-	}
-	isOnlyWrite := b.state.AcceptsCommittedRow && m.escrow.candidates == nil && b.rebuild == nil
-	needsRow := m.hasReturning || m.escrow.fallibleGuards != nil
-	if isOnlyWrite && !needsRow && request.IsRepeatable() && !b.layout.Table.IsRegionDurable() {
-		target.EncodedEscrow = codec.Append(make([]byte, 0, typicalEscrowBytes), request)
+		n.hasConstantRegion = !exec.NeedsPlan(region) && len(exec.CollectSlots(region)) == 0
 	}
 }

@@ -173,12 +173,7 @@ func (r *rowRules) getSlots(s *exec.State, firstSlot int) []types.Value {
 
 // listReadOrdinals returns the columns that expressions read from a row that starts at firstSlot.
 func (r *rowRules) listReadOrdinals(firstSlot int, expressions ...exec.Expr) []int {
-	var ordinals []int
-	for _, slot := range exec.CollectSlots(expressions...).Intersect(exec.NewSlotRange(firstSlot,
-		len(r.table.Columns))) {
-		ordinals = append(ordinals, slot-firstSlot)
-	}
-	return ordinals
+	return exec.ListReadOrdinals(firstSlot, len(r.table.Columns), expressions...)
 }
 
 // listIndexedOrdinals returns the columns of listEntryOrdinals and those of index predicates.

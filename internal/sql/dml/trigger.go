@@ -96,9 +96,8 @@ func (w *rowWriter) checkRowUnchanged(oldRow []types.Value) error {
 	if oldRow == nil || !w.events.hasRunStatements || !w.state.Txn.HasWritten(w.getPrimaryKey(oldRow), kv.AllColumns) {
 		return nil
 	}
-	current, options := w.allocateRow(), kv.ReadOptions{SeeStatementWrites: true}
-	exists, err := readMatchingRow(w.state, w.layout.Primary().NewFullDecoder(), options, w.getPrimaryKey(oldRow), current, nil)
-	if err != nil || exists && w.findChangedColumns(oldRow, current) == 0 {
+	current, err := w.readCurrentRow(w.getPrimaryKey(oldRow))
+	if err != nil || current != nil && w.findChangedColumns(oldRow, current) == 0 {
 		return err
 	}
 	return pgerror.New(pgerrcode.TriggeredDataChangeViolation,

@@ -1,10 +1,9 @@
 package dml
 
 import (
-	"fmt"
-
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/sql/dml/escrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 )
@@ -13,15 +12,11 @@ import (
 type modification struct {
 	*writer
 	// source yields each target row, locked, in the slots from firstSlot.
-	source       rowSource
-	firstSlot    int
-	assignments  []assignment
-	hasReturning bool
-	// escrow, unless nil, is tried first. exclusiveReason, unless empty, says why that does not suffice.
-	escrow          *escrowUpdate
-	exclusiveReason string
-	// guarded, unless nil, is tried before source. Only its key, guards and constraints are used.
-	guarded *escrowUpdate
+	source      rowSource
+	firstSlot   int
+	assignments []assignment
+	// escrow, unless nil, is tried before source.
+	escrow *escrow.Plan
 	// runLocal holds the modificationRun.
 	runLocal int
 }
@@ -44,8 +39,7 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
-	m := &modification{writer: w, firstSlot: source.FirstSlot, hasReturning: len(statement.ReturningList) > 0,
-		runLocal: scope.AllocateLocal()}
+	m := &modification{writer: w, firstSlot: source.FirstSlot, runLocal: scope.AllocateLocal()}
 	if len(statement.TargetList) == 0 {
 		err = w.addReferences(scope, true, nil)
 	} else {
@@ -61,15 +55,9 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if source.IsTargetRead() {
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
-	if m.hasTriggers() {
-		m.exclusiveReason = "the table has a trigger"
-	} else if len(m.assignments) > 0 {
-		hasFrom := len(statement.FromClause) > 0
-		if err := m.compileEscrow(scope, source, hasFrom, mutation.Returning); err != nil {
+	if len(m.assignments) > 0 && !m.hasTriggers() {
+		if err := m.compileEscrow(scope, source, len(statement.FromClause) > 0, mutation.Returning); err != nil {
 			return nil, err
-		}
-		if !hasFrom {
-			m.compileGuardedLock(scope, source)
 		}
 	}
 	node, err := source.Plan()
@@ -80,7 +68,9 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 // modificationRun is the state of a modification in one execution.
 type modificationRun struct {
 	rowWriter
-	triesEscrow bool
+	modification *modification
+	// emitWrites is set if RETURNING can make another mutation or a nested statement write.
+	emitWrites bool
 	// source is nil until it is open.
 	source exec.Iterator
 }
@@ -93,9 +83,7 @@ func (m *modification) Start(s *exec.State, step *exec.MutationStep) error {
 	run := exec.GetLocal[modificationRun](s, m.runLocal)
 	run.attach(m.getBatch(s))
 	run.applyDurability()
-	// The mutation that RETURNING reads could change a row whose escrow request is already queued.
-	mayWriteBetweenRows := step.ReturningWrites || m.group.runsStatements
-	run.triesEscrow, run.source = m.escrow != nil && (m.escrow.candidates == nil || !mayWriteBetweenRows), nil
+	run.modification, run.source, run.emitWrites = m, nil, step.ReturningWrites || m.group.runsStatements
 	return nil
 }
 
@@ -124,15 +112,14 @@ func (m *modification) Advance(s *exec.State, emit func() error) (rowCount int64
 
 // updateByKey returns isDone = false, having changed nothing, if the planned source has to find the rows.
 func (m *modification) updateByKey(run *modificationRun, emit func() error) (rowCount int64, isDone bool, err error) {
-	if run.triesEscrow {
-		if rowCount, isDone, err = m.runEscrow(&run.rowWriter, emit); isDone || err != nil {
-			return rowCount, true, err
-		}
-	}
-	if m.guarded == nil {
+	if m.escrow == nil {
 		return 0, false, nil
 	}
-	return m.runGuardedLock(&run.rowWriter, emit)
+	before := run.writtenCount
+	if rowCount, isDone, err = m.escrow.Run(run.state, run, emit, run.emitWrites); run.writtenCount > before {
+		err = run.endMutation(err)
+	}
+	return rowCount, isDone, err
 }
 
 // changeRow updates or deletes the row in the slots. As in PostgreSQL, only the first of a statement's mutations
@@ -178,35 +165,13 @@ func (m *modification) Describe() exec.Description {
 	}
 	if len(m.assignments) > 0 {
 		description.Title = "Update on " + m.table.Name
-		description.Details = []string{"Lock: " + m.describeLock()}
-	}
-	if m.escrow != nil && m.escrow.candidates != nil {
-		if planned, ok := m.escrow.candidates.source.(rowSource); ok {
-			description.Inputs = []exec.Node{planned.node, m.source.node}
+		lock := "exclusive, because the table has a trigger"
+		if m.escrow != nil {
+			lock, description.Inputs = m.escrow.DescribeLock(), append(m.escrow.ListInputs(), m.source.node)
 		}
+		description.Details = []string{"Lock: " + lock}
 	}
 	describer := checkDescriber{description: &description}
 	describer.describeChange(m.writer, len(m.assignments) == 0, listOrdinals(m.assignments))
 	return description
-}
-
-const noCounterReason = "the statement adds to no counter"
-
-// describeLock says whether an UPDATE runs concurrently with others of its rows, and if not, why.
-func (m *modification) describeLock() string {
-	switch {
-	case m.escrow == nil:
-		return "exclusive, because " + m.exclusiveReason
-	case m.escrow.returnedOrdinals != nil:
-		return "exclusive, because " + m.exclusiveReason + "; escrow outside a transaction block"
-	case len(m.escrow.increments) == 0:
-		return "exclusive, because " + noCounterReason + "; escrow after an escrow update of the row"
-	case m.escrow.hasKeyList():
-		return fmt.Sprintf("escrow for up to %d keys, else exclusive", maxEscrowRows)
-	case m.escrow.candidates != nil:
-		return fmt.Sprintf("escrow for up to %d rows of the first input, else exclusive", maxEscrowRows)
-	case len(m.escrow.thresholds) > 0:
-		return "escrow, or exclusive if the row may enter or leave a partial index"
-	}
-	return "escrow"
 }

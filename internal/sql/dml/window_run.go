@@ -52,15 +52,13 @@ func (w *window) checkNewChild(e *event, key *keyState) error {
 		return err
 	}
 	child := e.key.child
-	row := e.restoreIdentity()
-	primaryKey := slices.Clone(child.getBatch(w.state).getPrimaryKey(row))
+	primaryKey := slices.Clone(child.getBatch(w.state).getPrimaryKey(e.restoreIdentity()))
 	if child.isActionTarget || w.hasRunStatements {
 		if err := w.flushBatches(nil); err != nil {
 			return err
 		}
-		decoder := child.layout.Primary().NewDecoder(child.identityOrdinals)
-		exists, err := readMatchingRow(w.state, decoder, kv.ReadOptions{SeeStatementWrites: true}, primaryKey, row, nil)
-		if !exists || !slices.EqualFunc(appendProjection(nil, row, child.identityOrdinals), e.getOtherValues(), areNotDistinct) {
+		row, err := child.getBatch(w.state).readCurrentRow(primaryKey)
+		if row == nil || err != nil || !slices.EqualFunc(appendProjection(nil, row, child.identityOrdinals), e.getOtherValues(), areNotDistinct) {
 			return err
 		}
 	}

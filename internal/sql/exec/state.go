@@ -117,6 +117,15 @@ func GetLocal[T any](s *State, id int) *T {
 	return local
 }
 
+// GetIterator returns the iterator of node, which the variable id of s keeps.
+func (s *State) GetIterator(id int, node Node) Iterator {
+	iterator := GetLocal[Iterator](s, id)
+	if *iterator == nil {
+		*iterator = s.NewIterator(node)
+	}
+	return *iterator
+}
+
 // GetExecution returns a positive number that differs between the executions that use s.
 func (s *State) GetExecution() uint64 { return s.root.execution }
 

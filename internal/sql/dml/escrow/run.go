@@ -1,8 +1,10 @@
-package dml
+package escrow
 
 import (
+	"errors"
 	"slices"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
@@ -10,11 +12,11 @@ import (
 )
 
 // updateInEscrow updates one row. It returns isDone = false if that has to run under an exclusive lock.
-func (m *modification) updateInEscrow(b *rowWriter, emit func() error) (rowCount int64, isDone bool, err error) {
-	e, s := m.escrow, b.state
-	buffers, row := exec.GetLocal[escrowBuffers](s, e.local), b.getSlots(s, e.firstSlot)
+func (p *Plan) updateInEscrow(s *exec.State, w Writer, emit func() error) (rowCount int64, isDone bool, err error) {
+	e := p.escrow
+	buffers, row := exec.GetLocal[requestBuffers](s, e.local), e.table.getSlots(s, e.firstSlot)
 	request := &buffers.request
-	isBuilt := e.buildRequest(b, row, buffers)
+	isBuilt := e.buildRequest(s, w, row, buffers)
 	if !isBuilt {
 		return 0, false, nil
 	}
@@ -25,19 +27,17 @@ func (m *modification) updateInEscrow(b *rowWriter, emit func() error) (rowCount
 			return 0, true, err
 		}
 	}
-	result, err := e.addIfMatching(b, row, request)
+	result, err := e.addIfMatching(s, w, row, request)
 	switch {
 	case err != nil || result == kv.EscrowInapplicable:
-		m.maybeForwardEscrow(b, request, err)
+		p.maybeForwardEscrow(s, request, err)
 		return 0, false, err
 	case result == kv.EscrowNoRow:
 		return 0, true, e.checkGuardOverflow(s, request.Key, row)
 	case result == kv.EscrowViolated:
-		return 0, false, m.findViolation(e, b, request, row)
+		return 0, false, e.findViolation(s, w, request, row)
 	}
-	if b.tracksRows {
-		b.writtenRows.add(request.Key)
-	}
+	w.MarkWritten(request.Key)
 	if request.CommittedRow != nil {
 		e.deferReturning(s, request.Key, request.CommittedRow)
 		return 1, true, nil
@@ -48,16 +48,11 @@ func (m *modification) updateInEscrow(b *rowWriter, emit func() error) (rowCount
 
 // addIfMatching applies request. With ReadColumns it reads those into row, and undoes the update unless
 // they pass the filters.
-func (e *escrowUpdate) addIfMatching(
-	b *rowWriter, row []types.Value, request *kv.Escrow,
+func (e *update) addIfMatching(
+	s *exec.State, w Writer, row []types.Value, request *kv.Escrow,
 ) (result kv.EscrowResult, err error) {
-	s := b.state
 	savepoint := s.Txn.Savepoint()
-	if b.rebuild != nil && b.rebuild.rebuildsPrimaryIndex() {
-		result, err = b.rebuild.addToBoth(b, row, request)
-	} else {
-		result, err = s.Txn.Add(s.Ctx, request)
-	}
+	result, err = w.Add(row, request)
 	var matches bool
 	switch {
 	case err != nil || request.ReadColumns == 0, result == kv.EscrowNoRow || result == kv.EscrowInapplicable:
@@ -75,8 +70,7 @@ func (e *escrowUpdate) addIfMatching(
 }
 
 // buildRequest fills buffers.request, and reports whether escrow can apply it.
-func (e *escrowUpdate) buildRequest(b *rowWriter, row []types.Value, buffers *escrowBuffers) bool {
-	s := b.state
+func (e *update) buildRequest(s *exec.State, w Writer, row []types.Value, buffers *requestBuffers) bool {
 	if e.returnedOrdinals != nil {
 		if !s.AcceptsCommittedRow {
 			return false
@@ -84,7 +78,7 @@ func (e *escrowUpdate) buildRequest(b *rowWriter, row []types.Value, buffers *es
 		buffers.request.CommittedRow = new(kv.Row)
 	}
 	hasKey := e.buildKey(s, row, &buffers.request)
-	if !hasKey || b.hasWritten(row) || !s.Txn.PrefersEscrow(buffers.request.Key, len(e.increments) > 0) {
+	if !hasKey || w.HasWritten(row) || !s.Txn.PrefersEscrow(buffers.request.Key, len(e.increments) > 0) {
 		return false
 	}
 	buffers.request.ReadColumns = 0
@@ -93,12 +87,12 @@ func (e *escrowUpdate) buildRequest(b *rowWriter, row []types.Value, buffers *es
 	}
 	hasGuards := e.buildGuards(s, buffers)
 	hasChanges := e.buildChanges(s, buffers)
-	hasAssignments := e.buildAssignments(b, buffers)
+	hasAssignments := e.buildAssignments(s, buffers)
 	return hasGuards && hasChanges && hasAssignments
 }
 
 // checkGuardOverflow follows "0 rows". A guard that is false in exact arithmetic may overflow in its own type.
-func (e *escrowUpdate) checkGuardOverflow(s *exec.State, key []byte, row []types.Value) error {
+func (e *update) checkGuardOverflow(s *exec.State, key []byte, row []types.Value) error {
 	if e.fallibleGuards == nil {
 		return nil
 	}
@@ -108,18 +102,14 @@ func (e *escrowUpdate) checkGuardOverflow(s *exec.State, key []byte, row []types
 
 // findViolation returns the error that the update has on request.Row. There may be none, because
 // some constraints of a request are stricter than the table's.
-func (m *modification) findViolation(e *escrowUpdate, b *rowWriter, request *kv.Escrow, row []types.Value) error {
+func (e *update) findViolation(s *exec.State, w Writer, request *kv.Escrow, row []types.Value) error {
 	stored := request.Row
 	request.Row = nil
-	matches, err := decodeMatchingRow(b.state, e.fullDecoder, request.Key, stored, row, e.fallibleGuards)
+	matches, err := decodeMatchingRow(s, e.fullDecoder, request.Key, stored, row, e.fallibleGuards)
 	if !matches {
 		return err
 	}
-	copy(b.newRow, row)
-	if err := applyAssignments(b.state, m.assignments, b.newRow); err != nil {
-		return err
-	}
-	return b.checkConstraints(b.state, b.newRow, false)
+	return w.CheckUpdate(row)
 }
 
 // readMatchingRow reports whether the row exists and passes filters.
@@ -148,4 +138,21 @@ func decodeMatchingRow(
 		}
 	}
 	return true, nil
+}
+
+const typicalEscrowBytes = 64
+
+// maybeForwardEscrow adds request to err if that is a *kv.ForwardError, and if the result of request alone decides
+// the outcome of the transaction. The home region then need not run the statement. No request depends on
+// other rows, since none has a subquery.
+func (p *Plan) maybeForwardEscrow(s *exec.State, request *kv.Escrow, err error) {
+	target, isForwarded := errors.AsType[*kv.ForwardError](err)
+	if !isForwarded {
+		return
+	}
+	isOnlyWrite := s.AcceptsCommittedRow && p.escrow.candidates == nil && !p.Table.IsChanging
+	needsRow := len(p.Returning) > 0 || p.escrow.fallibleGuards != nil
+	if isOnlyWrite && !needsRow && request.IsRepeatable() && !p.Table.Layout.Table.IsRegionDurable() {
+		target.EncodedEscrow = codec.Append(make([]byte, 0, typicalEscrowBytes), request)
+	}
 }

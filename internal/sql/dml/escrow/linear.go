@@ -1,4 +1,4 @@
-package dml
+package escrow
 
 import (
 	"math"
@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxEscrowColumns bounds the distinct columns of an escrow update's changes and conditions.
-	maxEscrowColumns = 8
+	// maxColumns bounds the distinct columns of an escrow update's changes and conditions.
+	maxColumns = 8
 	// maxLinearScale is the number of decimal digits that fit in an int64.
 	maxLinearScale = 18
 )
@@ -47,7 +47,7 @@ type linearComparison struct {
 
 // linearizer recognizes linear expressions, and numbers the columns in them as variables.
 type linearizer struct {
-	rules *rowRules
+	table *Table
 	// ordinals has the column of each variable.
 	ordinals []int
 }
@@ -72,12 +72,12 @@ func stripWidening(expression exec.Expr) exec.Expr {
 
 // getVariable returns the leaf for the column at ordinal, or nil unless it is an integer field.
 func (l *linearizer) getVariable(ordinal int) *linearExpr {
-	if ordinal < 0 || ordinal >= len(l.rules.table.Columns) ||
-		slices.Contains(l.rules.layout.ListPrimaryKeyOrdinals(), ordinal) {
+	if ordinal < 0 || ordinal >= len(l.table.Layout.Table.Columns) ||
+		slices.Contains(l.table.Layout.ListPrimaryKeyOrdinals(), ordinal) {
 		return nil
 	}
-	scale, _, _, ok := l.rules.table.Columns[ordinal].Type.EscrowRange()
-	if ok && !slices.Contains(l.ordinals, ordinal) && len(l.ordinals) < maxEscrowColumns {
+	scale, _, _, ok := l.table.getColumn(ordinal).Type.EscrowRange()
+	if ok && !slices.Contains(l.ordinals, ordinal) && len(l.ordinals) < maxColumns {
 		l.ordinals = append(l.ordinals, ordinal)
 	}
 	if variable := slices.Index(l.ordinals, ordinal); variable >= 0 {
@@ -101,7 +101,7 @@ func combineLinear(operator byte, left, right *linearExpr) *linearExpr {
 
 // isIndependent reports whether expression can be evaluated, repeatedly, without the row at firstSlot.
 func (l *linearizer) isIndependent(expression exec.Expr, firstSlot int) bool {
-	return !needsPlan(expression) && l.rules.listReadOrdinals(firstSlot, expression) == nil
+	return !exec.NeedsPlan(expression) && l.table.listReadOrdinals(firstSlot, expression) == nil
 }
 
 // convert returns expression over the row at firstSlot as a linearExpr, or nil.
@@ -158,7 +158,7 @@ func (l *linearizer) convertOperator(name string, arguments []exec.Expr, firstSl
 
 // affineForm is (sum of coefficient * stored field + constant) / 10^scale.
 type affineForm struct {
-	coefficients [maxEscrowColumns]int64
+	coefficients [maxColumns]int64
 	constant     int64
 	scale        int
 	// variables has bit i set if the expression reads variable i. A NULL there makes the result NULL,
@@ -258,7 +258,7 @@ func (c *calculator) evaluateDelta(e *linearExpr, scale int) int64 {
 	for ; form.scale > scale && form.constant%10 == 0; form.scale-- {
 		form.constant /= 10
 	}
-	c.hasFailed = c.hasFailed || form.scale != scale || form.coefficients != [maxEscrowColumns]int64{}
+	c.hasFailed = c.hasFailed || form.scale != scale || form.coefficients != [maxColumns]int64{}
 	return form.constant
 }
 

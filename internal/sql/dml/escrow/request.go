@@ -1,4 +1,4 @@
-package dml
+package escrow
 
 import (
 	"math"
@@ -9,8 +9,8 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// escrowBuffers is the memory that executions reuse.
-type escrowBuffers struct {
+// requestBuffers is the memory that executions reuse.
+type requestBuffers struct {
 	request kv.Escrow
 	terms   []kv.Term
 	// The rest is used by assignments.
@@ -18,21 +18,28 @@ type escrowBuffers struct {
 	field, assigned, spare kv.Row
 }
 
+func (e *update) assignKey(s *exec.State, row []types.Value) (err error) {
+	for i := 0; i < len(e.key) && err == nil; i++ {
+		row[e.key[i].Ordinal], err = e.key[i].Value.Eval(s)
+	}
+	return err
+}
+
 // buildKey sets the key columns of row, and the key of request. It returns false unless a row can have them.
-func (e *escrowUpdate) buildKey(s *exec.State, row []types.Value, request *kv.Escrow) bool {
-	if err := applyAssignments(s, e.key, row); err != nil {
+func (e *update) buildKey(s *exec.State, row []types.Value, request *kv.Escrow) bool {
+	if err := e.assignKey(s, row); err != nil {
 		return false
 	}
-	if slices.ContainsFunc(e.key, func(a assignment) bool { return row[a.ordinal].IsNull() }) {
+	if slices.ContainsFunc(e.key, func(a Assignment) bool { return row[a.Ordinal].IsNull() }) {
 		return false
 	}
-	home, err := e.rules.layout.GetHome(row)
-	request.Key = e.rules.layout.Primary().AppendKey(request.Key[:0], home, row)
+	home, err := e.table.Layout.GetHome(row)
+	request.Key = e.table.Layout.Primary().AppendKey(request.Key[:0], home, row)
 	return err == nil
 }
 
 // buildGuards starts the conditions of the request with its guards.
-func (e *escrowUpdate) buildGuards(s *exec.State, buffers *escrowBuffers) bool {
+func (e *update) buildGuards(s *exec.State, buffers *requestBuffers) bool {
 	c := calculator{state: s, variableCount: len(e.ordinals)}
 	request := &buffers.request
 	request.Guards, buffers.terms = request.Guards[:0], buffers.terms[:0]
@@ -42,14 +49,14 @@ func (e *escrowUpdate) buildGuards(s *exec.State, buffers *escrowBuffers) bool {
 	return !c.hasFailed
 }
 
-func (e *escrowUpdate) buildComparison(c *calculator, buffers *escrowBuffers, source linearComparison) kv.Condition {
+func (e *update) buildComparison(c *calculator, buffers *requestBuffers, source linearComparison) kv.Condition {
 	var form affineForm
 	c.evaluate(source.difference, &form)
 	return e.buildCondition(c, buffers, &form, source.isStrict)
 }
 
 // buildChanges fills the increments, the constraints and the thresholds of the request, after buildGuards.
-func (e *escrowUpdate) buildChanges(s *exec.State, buffers *escrowBuffers) bool {
+func (e *update) buildChanges(s *exec.State, buffers *requestBuffers) bool {
 	c := calculator{state: s, variableCount: len(e.ordinals)}
 	request := &buffers.request
 	request.Delta = kv.NewRow(request.Delta)
@@ -57,10 +64,10 @@ func (e *escrowUpdate) buildChanges(s *exec.State, buffers *escrowBuffers) bool 
 	for _, threshold := range e.thresholds {
 		request.Thresholds = append(request.Thresholds, e.buildComparison(&c, buffers, threshold))
 	}
-	var deltas [maxEscrowColumns]int64
+	var deltas [maxColumns]int64
 	for i, change := range e.increments {
 		deltas[i] = c.evaluateDelta(change.amount, change.scale)
-		request.Delta = request.Delta.AppendInt(e.rules.table.Columns[e.ordinals[i]].ID, deltas[i])
+		request.Delta = request.Delta.AppendInt(e.table.getColumn(e.ordinals[i]).ID, deltas[i])
 		if change.maximum == math.MaxInt64 {
 			continue
 		}
@@ -86,8 +93,8 @@ func (e *escrowUpdate) buildChanges(s *exec.State, buffers *escrowBuffers) bool 
 
 // excludeOverflow constrains the results of operations, on the row plus deltas, to their types. It
 // omits the bounds that follow from the ranges of the columns.
-func (e *escrowUpdate) excludeOverflow(
-	c *calculator, buffers *escrowBuffers, operations []*linearExpr, deltas []int64,
+func (e *update) excludeOverflow(
+	c *calculator, buffers *requestBuffers, operations []*linearExpr, deltas []int64,
 ) {
 	for _, operation := range operations {
 		_, _, maximum, _ := operation.result.EscrowRange()
@@ -106,10 +113,10 @@ func (e *escrowUpdate) excludeOverflow(
 }
 
 // canBeNegative reports whether form is negative for some values within the ranges of its columns.
-func (e *escrowUpdate) canBeNegative(form *affineForm) bool {
+func (e *update) canBeNegative(form *affineForm) bool {
 	lowest := float64(form.constant)
 	for i, ordinal := range e.ordinals {
-		_, minimum, maximum, _ := e.rules.table.Columns[ordinal].Type.EscrowRange()
+		_, minimum, maximum, _ := e.table.getColumn(ordinal).Type.EscrowRange()
 		coefficient := float64(form.coefficients[i])
 		lowest += min(coefficient*float64(minimum), coefficient*float64(maximum))
 	}
@@ -117,13 +124,13 @@ func (e *escrowUpdate) canBeNegative(form *affineForm) bool {
 }
 
 // buildCondition converts "form >= 0", or "form > 0" if isStrict is set.
-func (e *escrowUpdate) buildCondition(
-	c *calculator, buffers *escrowBuffers, form *affineForm, isStrict bool,
+func (e *update) buildCondition(
+	c *calculator, buffers *requestBuffers, form *affineForm, isStrict bool,
 ) kv.Condition {
 	start := len(buffers.terms)
 	for i, ordinal := range e.ordinals {
 		if form.variables&(1<<i) != 0 {
-			term := kv.Term{Column: e.rules.table.Columns[ordinal].ID, Coefficient: form.coefficients[i]}
+			term := kv.Term{Column: e.table.getColumn(ordinal).ID, Coefficient: form.coefficients[i]}
 			buffers.terms = append(buffers.terms, term)
 		}
 	}
@@ -136,7 +143,7 @@ func (e *escrowUpdate) buildCondition(
 }
 
 // addConstraint adds constraint unless a guard implies it.
-func (b *escrowBuffers) addConstraint(constraint kv.Condition) {
+func (b *requestBuffers) addConstraint(constraint kv.Condition) {
 	for _, guard := range b.request.Guards {
 		if guard.Minimum >= constraint.Minimum && slices.Equal(guard.Terms, constraint.Terms) {
 			return

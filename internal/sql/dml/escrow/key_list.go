@@ -1,4 +1,4 @@
-package dml
+package escrow
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ type keyList struct {
 }
 
 // compileKeyList returns e for a WHERE clause that names its rows by a key list, or else nil.
-func (e escrowUpdate) compileKeyList(scope *plan.Scope, conjuncts, returning []exec.Expr) *escrowUpdate {
+func (e update) compileKeyList(scope *plan.Scope, conjuncts, returning []exec.Expr) *update {
 	index := slices.IndexFunc(conjuncts, e.isKeyList)
 	if index < 0 || len(e.increments) == 0 {
 		return nil
@@ -38,11 +38,11 @@ func (e escrowUpdate) compileKeyList(scope *plan.Scope, conjuncts, returning []e
 		// A search reads all rows in one call.
 		return nil
 	}
-	e.candidates = &escrowCandidates{source: list, slots: exec.SlotSet{list.slot}, local: scope.AllocateLocal()}
+	e.candidates = &candidateSource{source: list, slots: exec.SlotSet{list.slot}, local: scope.AllocateLocal()}
 	return e.finishCompiling(scope)
 }
 
-func (e *escrowUpdate) hasKeyList() bool {
+func (e *update) hasKeyList() bool {
 	if e.candidates == nil {
 		return false
 	}
@@ -50,13 +50,13 @@ func (e *escrowUpdate) hasKeyList() bool {
 	return isList
 }
 
-func (e *escrowUpdate) isKeyList(conjunct exec.Expr) bool {
+func (e *update) isKeyList(conjunct exec.Expr) bool {
 	comparison, ok := conjunct.(*exec.ArrayComparison)
 	if !ok || comparison.IsAll || comparison.Operator.Name != "=" {
 		return false
 	}
 	column, ok := stripWidening(comparison.Arguments[0]).(*exec.ColumnRef)
-	return ok && slices.Contains(e.rules.layout.ListPrimaryKeyOrdinals(), column.Slot-e.firstSlot) &&
+	return ok && slices.Contains(e.table.Layout.ListPrimaryKeyOrdinals(), column.Slot-e.firstSlot) &&
 		e.isIndependent(comparison.Arguments[1], e.firstSlot)
 }
 

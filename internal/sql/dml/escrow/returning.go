@@ -1,4 +1,4 @@
-package dml
+package escrow
 
 import (
 	"slices"
@@ -12,19 +12,19 @@ import (
 // compileReturningAtCommit returns the escrow update of a statement that needs an exclusive lock only for
 // its RETURNING list, or nil. If the statement is a whole transaction, that list can be evaluated after the
 // commit. It must then consist of plain columns, because no error may follow.
-func (m *modification) compileReturningAtCommit(
+func (p *Plan) compileReturningAtCommit(
 	scope *plan.Scope, source *plan.Source, returning []exec.Expr,
-) *escrowUpdate {
-	e := m.newEscrowUpdate()
+) *update {
+	e := p.newUpdate()
 	for _, expression := range returning {
-		ordinals := m.listReadOrdinals(m.firstSlot, expression)
+		ordinals := p.Table.listReadOrdinals(p.FirstSlot, expression)
 		if _, isColumn := expression.(*exec.ColumnRef); !isColumn || len(ordinals) != 1 {
 			return nil
 		}
 		e.returnedOrdinals = append(e.returnedOrdinals, ordinals[0])
 	}
-	exclusiveReason := e.addChanges(m, source, nil)
-	if exclusiveReason != "" || m.rebuild != nil {
+	exclusiveReason := e.addChanges(p, source, nil)
+	if exclusiveReason != "" || p.Table.IsChanging {
 		return nil
 	}
 	hasKey := e.addKeyConjuncts(source.Conjuncts, false)
@@ -35,10 +35,10 @@ func (m *modification) compileReturningAtCommit(
 }
 
 // deferReturning leaves the statement's result row to its session. The commit stores the row in committed.
-func (e *escrowUpdate) deferReturning(s *exec.State, key []byte, committed *kv.Row) {
+func (e *update) deferReturning(s *exec.State, key []byte, committed *kv.Row) {
 	key = slices.Clone(key)
 	s.GetCommittedRow = func() ([]types.Value, error) {
-		row := e.rules.allocateRow()
+		row := make([]types.Value, e.table.Layout.Width)
 		err := e.fullDecoder.Decode(key, *committed, row)
 		values := make([]types.Value, len(e.returnedOrdinals))
 		for i, ordinal := range e.returnedOrdinals {

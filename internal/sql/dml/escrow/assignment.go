@@ -1,7 +1,8 @@
-package dml
+package escrow
 
 import (
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
 
@@ -11,26 +12,26 @@ const maxAssignedBytes = 2 << 10
 
 // buildAssignments adds the assignments to the delta of the request. It returns false if they are too
 // large or may be an error, which the exclusive path reports only for a row that matches.
-func (e *escrowUpdate) buildAssignments(b *rowWriter, buffers *escrowBuffers) bool {
+func (e *update) buildAssignments(s *exec.State, buffers *requestBuffers) bool {
 	if len(e.assignments) == 0 {
 		return true
 	}
 	buffers.assigned, buffers.assignedValues = kv.NewRow(buffers.assigned), buffers.assignedValues[:0]
 	for _, a := range e.assignments {
-		column := &e.rules.table.Columns[a.ordinal]
-		value, err := a.value.Eval(b.state)
+		column := e.table.getColumn(a.Ordinal)
+		value, err := a.Value.Eval(s)
 		// A schema change may be adding NOT NULL.
-		allowsNull := !column.NotNull && b.rebuild == nil
+		allowsNull := !column.NotNull && !e.table.IsChanging
 		if err != nil || value.MemorySize() > maxAssignedBytes || value.IsNull() && !allowsNull {
 			return false
 		}
 		buffers.assignedValues = append(buffers.assignedValues, value)
-		buffers.field = e.rules.layout.Primary().EncodeColumn(buffers.field, a.ordinal, value)
+		buffers.field = e.table.Layout.Primary().EncodeColumn(buffers.field, a.Ordinal, value)
 		buffers.assigned = buffers.assigned.AppendAssignment(column.ID, buffers.field)
 	}
-	e.storeAssignedValues(e.rules.getSlots(b.state, e.rules.firstSlot), buffers)
+	e.storeAssignedValues(e.table.getSlots(s, e.table.FirstSlot), buffers)
 	for _, condition := range e.assignmentChecks {
-		result, err := condition.Eval(b.state)
+		result, err := condition.Eval(s)
 		if err != nil || !result.IsNull() && !result.Bool() {
 			return false
 		}
@@ -41,8 +42,8 @@ func (e *escrowUpdate) buildAssignments(b *rowWriter, buffers *escrowBuffers) bo
 	return len(buffers.assigned) <= maxAssignedBytes
 }
 
-func (e *escrowUpdate) storeAssignedValues(row []types.Value, buffers *escrowBuffers) {
+func (e *update) storeAssignedValues(row []types.Value, buffers *requestBuffers) {
 	for i, a := range e.assignments {
-		row[a.ordinal] = buffers.assignedValues[i]
+		row[a.Ordinal] = buffers.assignedValues[i]
 	}
 }

@@ -1,4 +1,4 @@
-package dml
+package escrow
 
 import (
 	"fmt"
@@ -11,15 +11,12 @@ import (
 // the same result before and after the update. Escrow guarantees that as kv.Escrow.Thresholds.
 
 // addThresholds adds the comparisons of all index predicates that read a counter.
-func (e *escrowUpdate) addThresholds() (exclusiveReason string) {
-	for _, index := range e.rules.indexes {
-		if index.predicate == nil {
-			continue
-		}
-		if ordinal := e.findAssigned(e.rules.listReadOrdinals(e.rules.firstSlot, index.predicate)); ordinal >= 0 {
+func (e *update) addThresholds() (exclusiveReason string) {
+	for _, index := range e.table.PartialIndexes {
+		if ordinal := e.findAssigned(e.table.listReadOrdinals(e.table.FirstSlot, index.Predicate)); ordinal >= 0 {
 			return e.describeColumn(ordinal, "is assigned and is used in an index predicate")
 		}
-		isLinear := e.addPredicate(index.predicate)
+		isLinear := e.addPredicate(index.Predicate)
 		if !isLinear {
 			return fmt.Sprintf(`the predicate of index "%s" uses a counter outside a linear comparison`, index.Name)
 		}
@@ -28,10 +25,10 @@ func (e *escrowUpdate) addThresholds() (exclusiveReason string) {
 }
 
 // addPredicate reports whether predicate reads counters only in linear comparisons, and adds those.
-func (e *escrowUpdate) addPredicate(predicate exec.Expr) bool {
+func (e *update) addPredicate(predicate exec.Expr) bool {
 	remainder := exec.Rewrite(predicate, func(part exec.Expr) exec.Expr {
 		call, ok := part.(*exec.Call)
-		if !ok || !call.Function.IsComparison || !e.readsCounter(e.rules.firstSlot, call) {
+		if !ok || !call.Function.IsComparison || !e.readsCounter(e.table.FirstSlot, call) {
 			return nil
 		}
 		isLinear := e.addThreshold(call)
@@ -40,15 +37,15 @@ func (e *escrowUpdate) addPredicate(predicate exec.Expr) bool {
 		}
 		return exec.NewConstant(types.Bool, types.Null)
 	})
-	return !e.readsCounter(e.rules.firstSlot, remainder)
+	return !e.readsCounter(e.table.FirstSlot, remainder)
 }
 
-func (e *escrowUpdate) addThreshold(comparison *exec.Call) bool {
+func (e *update) addThreshold(comparison *exec.Call) bool {
 	operator := comparison.Function.Name
 	if operator == "<>" {
 		operator = "="
 	}
-	thresholds := e.convertOperator(operator, comparison.Arguments, e.rules.firstSlot)
+	thresholds := e.convertOperator(operator, comparison.Arguments, e.table.FirstSlot)
 	if thresholds == nil {
 		return false
 	}
