@@ -12,10 +12,14 @@ import (
 
 // HasSentCommit implements sqltxn.Client.
 func (c connection) HasSentCommit(mayWait bool) bool {
-	s, current := c.Session, &c.currentStep
 	if !mayWait {
-		return containsCommit(current.laterText)
+		return containsCommit(c.currentStep.laterText)
 	}
+	return c.isCommitReceived(&c.currentStep)
+}
+
+// isCommitReceived reports whether current is a COMMIT, or the client has sent one without waiting for current.
+func (s *Session) isCommitReceived(current *step) bool {
 	if current.prepared.isCommit() {
 		return true
 	}
