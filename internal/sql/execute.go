@@ -56,7 +56,7 @@ func newCompletion(command string) completion {
 }
 
 // runStep runs one step for the client, with its retries and statistics.
-func (s *Session) runStep(next step) error {
+func (s *Session) runStep(next *step) error {
 	text, request := s.activity.query, sqltxn.Request{IsIrreversible: next.isResumed}
 	if p := next.prepared; p != nil {
 		if text = p.getReportedText(); p.statement != nil {
@@ -70,11 +70,11 @@ func (s *Session) runStep(next step) error {
 		s.startTransaction()
 		request.IsSingleStatement = next.isLast
 	}
-	if err := s.admitTransaction(&next); err != nil {
+	if err := s.admitTransaction(next); err != nil {
 		return err
 	}
 	st := &s.currentStep
-	*st = next
+	*st = *next
 	st.isRunning = true
 	s.txn.BeginRequest(request)
 	if !s.txn.HasSnapshot() {

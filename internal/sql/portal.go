@@ -149,7 +149,7 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 	execution := step{prepared: p.prepared, parameters: p.parameters, formats: p.formats, portal: p,
 		maxRows: maxRows, isResumed: p.hasRun, isLast: isLast}
 	p.hasRun = true
-	return shiftPosition(s.runStep(execution), execution.prepared.prefix)
+	return shiftPosition(s.runStep(&execution), execution.prepared.prefix)
 }
 
 // ClosePortal drops the portal name, if it exists.

@@ -130,7 +130,7 @@ func (s *Session) RunQuery(source string) error {
 		laterText, restOffset := rest, len(source)-len(rest)
 		text, start, rest = parse.CutStatement(rest)
 		start, isLast = start+restOffset, text == ""
-		if err := s.runStep(step{prepared: p, describesRows: true, laterText: laterText, isLast: isLast}); err != nil {
+		if err := s.runStep(&step{prepared: p, describesRows: true, laterText: laterText, isLast: isLast}); err != nil {
 			return shiftPosition(err, p.prefix)
 		}
 	}

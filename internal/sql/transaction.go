@@ -46,7 +46,7 @@ func (s *Session) rollBackTransaction() {
 func (s *Session) Sync() error {
 	switch s.txn.GetPhase() {
 	case sqltxn.Implicit:
-		return s.runStep(step{})
+		return s.runStep(&step{})
 	case sqltxn.Explicit:
 		return s.StartBoundPortals()
 	case sqltxn.Idle:

@@ -80,7 +80,9 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 		q.group, q.state, q.activity = g, s, make([]keyActivity, g.foreignKeyCount)
 	}
 	if execution := s.GetExecution(); q.execution != execution {
-		q.execution, q.pending, q.maxWindowEvents = execution, eventList{}, 0
+		if q.execution, q.maxWindowEvents = execution, 0; q.pending.count > 0 { // The previous execution has failed.
+			q.pending = eventList{}
+		}
 		q.hasRunStatements, s.Writes = false, q
 		q.parents.reset()
 		clear(q.activity)
@@ -107,6 +109,9 @@ func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
 		}
 	}
 	for _, key := range w.foreignKeys {
+		if change.newRow == nil || !key.needsParent(change.newRow) {
+			continue
+		}
 		if err := q.addChild(w, key, change); err != nil {
 			return err
 		}
@@ -114,12 +119,9 @@ func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
 	return q.addTriggerEvents(w, change)
 }
 
-// addChild requires the parent of the new row of change, if any.
+// addChild requires the parent of the new row of change.
 func (q *eventQueue) addChild(w *rowWriter, key *foreignKey, change *rowChange) error {
 	s := q.state
-	if change.newRow == nil || !key.needsParent(change.newRow) {
-		return nil
-	}
 	if change.keepsColumns(key.childOrdinals) && !key.evadesValidation(change) && !q.mayCancelCheck(w, key, change) {
 		return exemptMovedRow(w, key, change)
 	}

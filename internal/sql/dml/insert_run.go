@@ -153,7 +153,7 @@ func (n *insertion) proposeRows(run *insertRun) error {
 }
 
 func (n *insertion) proposeRow(run *insertRun, change rowChange) error {
-	if n.conflict != nil { // The triggers of an upsert precede the search for its conflicts.
+	if n.conflict != nil && len(n.beforeTriggers) > 0 { // The triggers of an upsert precede the search for its conflicts.
 		if err := run.runBeforeTriggers(&change); err != nil || run.isRowSkipped {
 			return err
 		}

@@ -49,7 +49,7 @@ type rowChange struct {
 // applyDurability accompanies each change of a row, and each statement on the table: one that changes nothing may
 // tell its client that an earlier attempt has committed.
 func (w *rowWriter) applyDurability() {
-	if w.table.IsRegionDurable() && !w.isBackfill {
+	if w.isRegionDurable && !w.isBackfill {
 		w.state.Txn.RequireRegionDurability()
 	}
 }
@@ -57,8 +57,10 @@ func (w *rowWriter) applyDurability() {
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (w *rowWriter) write(change rowChange) error {
 	w.applyDurability()
-	if err := w.runBeforeTriggers(&change); err != nil || w.isRowSkipped {
-		return err
+	if len(w.beforeTriggers) > 0 {
+		if err := w.runBeforeTriggers(&change); err != nil || w.isRowSkipped {
+			return err
+		}
 	}
 	if change.newRow != nil {
 		if err := w.completeRow(&change); err != nil {

@@ -41,7 +41,7 @@ func (w *writer) getColumns(row []types.Value) []types.Value {
 
 // runBeforeTriggers sets w.isRowSkipped, and may assign any column of change.newRow.
 func (w *rowWriter) runBeforeTriggers(change *rowChange) (err error) {
-	if w.isRowSkipped = false; len(w.beforeTriggers) == 0 || change.isInternal {
+	if w.isRowSkipped = false; change.isInternal {
 		return nil
 	}
 	change.origins.fresh, change.origins.drawn, change.assignments = 0, 0, nil

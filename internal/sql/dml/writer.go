@@ -32,7 +32,8 @@ type writer struct {
 	rowIDOrdinal  int
 	mutationCount int
 	// tracksRows is set if the statement may reach a row that it has already written.
-	tracksRows bool
+	tracksRows      bool
+	isRegionDurable bool
 	// isActionTarget is set if a referential action may change the table.
 	isActionTarget bool
 	// writesNewRows is set unless all mutations and actions of the table are deletes.
@@ -73,7 +74,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{rowRules: rules, group: group, local: scope.AllocateLocal(), actionLocal: scope.AllocateLocal(),
-		rowIDOrdinal: -1}
+		rowIDOrdinal: -1, isRegionDurable: target.IsRegionDurable()}
 	if primary := target.PrimaryIndex(); primary.Hidden {
 		w.rowIDOrdinal = target.GetOrdinal(primary.Columns[0].Column)
 	}
@@ -95,7 +96,12 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 }
 
 // Finish implements exec.Mutation.
-func (w *writer) Finish(s *exec.State) error { return w.group.getQueue(s).runEvents() }
+func (w *writer) Finish(s *exec.State) error {
+	if q := w.group.getQueue(s); q.pending.count+len(q.parents.checks)+len(q.parents.unsatisfiable) > 0 {
+		return q.runEvents()
+	}
+	return nil
+}
 
 // addEventKind numbers kind, which belongs to key.
 func (g *writerGroup) addEventKind(kind *eventKind, key *foreignKey, r *reference) {

@@ -38,10 +38,12 @@ func (s *Sender) tryFallBack(key []byte) bool {
 
 // EndStatement follows the last attempt of each statement.
 func (s *Sender) EndStatement() {
-	s.query.plan, s.query.values = nil, nil
-	if s.fallbackKey == "" {
-		return
+	if s.query.plan, s.query.values = nil, nil; s.fallbackKey != "" {
+		s.leaveFallbackQueue()
 	}
+}
+
+func (s *Sender) leaveFallbackQueue() {
 	queues, key := &s.node.fallbackQueues, s.fallbackKey
 	s.fallbackKey = ""
 	queues.mutex.Lock()

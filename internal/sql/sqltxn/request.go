@@ -45,7 +45,7 @@ type Waits struct {
 func (t *Transaction) BeginRequest(request Request) {
 	// The retries between two requests count for the later one.
 	t.Request, t.Work = request, Work{RetryCount: t.Work.RetryCount}
-	if !t.HasSnapshot() || !t.client.CanReplay() {
+	if t.Sequences.hasCalls() && (!t.HasSnapshot() || !t.client.CanReplay()) {
 		t.Sequences.forgetCalls()
 	}
 	if !t.HasSnapshot() {

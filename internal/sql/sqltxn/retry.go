@@ -52,7 +52,7 @@ type retryState struct {
 // BeginAttempts makes the current state the one to which RestartStatement returns.
 func (t *Transaction) BeginAttempts() {
 	r := &t.retries
-	t.TakeSavepoint(&r.statementStart)
+	t.markRestart(&r.statementStart)
 	r.restartCount, r.needsFreshSchema, r.enforcedStaleness = 0, false, 0
 }
 

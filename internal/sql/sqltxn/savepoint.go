@@ -46,10 +46,15 @@ type Savepoint struct {
 
 // TakeSavepoint stores the current state in target.
 func (t *Transaction) TakeSavepoint(target *Savepoint) {
-	target.phase, target.isReadOnly, target.enclosing = t.phase, t.isReadOnly, slices.Clip(t.savepoints)
-	target.settings, target.committedSettings = t.settings.Values, t.settings.Committed
-	target.sequences, target.lockCount = t.Sequences.takeMark(), t.Locks.CountTransactionLocks()
+	target.phase, target.enclosing, target.lockCount = t.phase, slices.Clip(t.savepoints), t.Locks.CountTransactionLocks()
 	target.writeCount, target.pendingChanges = t.writeCount, t.Schema.pendingChanges
+	t.markRestart(target)
+}
+
+// markRestart is the part of TakeSavepoint that RestartStatement needs, and so every statement pays for.
+func (t *Transaction) markRestart(target *Savepoint) {
+	target.settings, target.committedSettings = t.settings.Values, t.settings.Committed
+	target.isReadOnly, target.sequences = t.isReadOnly, t.Sequences.takeMark()
 	t.markWrites(target)
 }
 

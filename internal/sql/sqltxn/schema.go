@@ -17,7 +17,16 @@ type Schema struct {
 	txn *Transaction
 	// used belongs to the kv.Txn.
 	used schema.UsedObjects
+	// recordedNames identifies the latest state of Resolver that used includes.
+	recordedNames nameState
 	schemaChanges
+}
+
+// nameState changes with the kv.Txn, and with the roles, the search path and the regions of its statements.
+type nameState struct {
+	txnNumber       int
+	settingsVersion uint64
+	catalog         *schema.Catalog
 }
 
 // schemaChanges is the part of a Schema that ends with the transaction.
@@ -83,13 +92,18 @@ func (s *Schema) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) 
 	if err := s.txn.client.CheckLogin(catalog, staleness); err != nil {
 		return err
 	}
-	s.SetCatalog(catalog)
+	if catalog != s.Catalog {
+		s.SetCatalog(catalog)
+	}
 	if s.txn.HasSnapshot() {
 		if catalog.HasUnrepairedTables() {
 			s.txn.execution.AddKeyChecker(catalog)
 		}
-		s.used.AddResolver(&s.Resolver)
-		s.used.Add(s.txn.settings.SessionRole)
+		if names := (nameState{s.txn.txnCount, s.txn.execution.SettingsVersion, catalog}); names != s.recordedNames {
+			s.recordedNames = names
+			s.used.AddResolver(&s.Resolver)
+			s.used.Add(s.txn.settings.SessionRole)
+		}
 	}
 	s.guardOutdatedIndexes()
 	return nil

@@ -61,6 +61,8 @@ type Sequences struct {
 	altered []*alteredSequence
 }
 
+func (q *Sequences) hasCalls() bool { return len(q.draws)+len(q.assignments) > 0 }
+
 // forgetCalls is called once no earlier step can run again.
 func (q *Sequences) forgetCalls() {
 	q.draws, q.usedDraws, q.assignments, q.usedAssignments = nil, 0, nil, 0

@@ -41,8 +41,9 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 		t.beginTxn(start.Txn)
 	}
 	options := &t.statementOptions
-	*options = t.NewStatementOptions(start.Staleness)
-	options.Profile, options.IsLocalOnly = t.Request.Profile, t.settings.IsLocalOnly
+	c.Timeouts, c.IsRegionDurable = t.NewStatementOptions(0), t.settings.IsRegionDurable
+	*options = c.Timeouts
+	options.MaxStaleness, options.Profile, options.IsLocalOnly = start.Staleness, t.Request.Profile, t.settings.IsLocalOnly
 	options.ForbidsOlderSnapshot, options.RequiresConfirmedClock = t.hasReturnedTimestamp, true
 	options.ChecksSchemaUse = !t.client.CanReplay() // Otherwise a retry hides the conflict.
 	if start.MayWrite {
@@ -57,7 +58,6 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	if t.settings.IsLocalOnly && !start.IsSchemaChange {
 		c.AddKeyChecker(localOnlyChecker{t})
 	}
-	c.Timeouts, c.IsRegionDurable = t.NewStatementOptions(0), t.settings.IsRegionDurable
 	t.ContinueStatement(*options)
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
 	if err := t.prepareSnapshot(start.MayWrite, start.Staleness, isFirst); err != nil {

@@ -170,8 +170,9 @@ func (t *Transaction) UseTables(locks []sessionlock.Lock) error {
 	if t.IsStatementStale() {
 		return nil
 	}
+	options := t.NewLockOptions(false)
 	for _, lock := range locks {
-		hasWaited, err := t.Locks.UseTable(t.execution.Ctx, lock, t.NewLockOptions(false))
+		hasWaited, err := t.Locks.UseTable(t.execution.Ctx, lock, options)
 		if err != nil {
 			return err
 		} else if hasWaited && !t.IsDumping() {
