@@ -66,6 +66,7 @@
 | [The representation of SQL values](value-representation.md) | Values that do not allocate |
 | [The SQL write path](write-path.md) | Constraint checks without a round trip for each row |
 | [One queue of row events](row-event-queue.md) | Foreign keys run in PostgreSQL's order instead of predicting it |
+| [Session, transaction and executor](statement-executor.md) | A statement runs without a client, and inside another statement |
 | [Large reports](large-reports.md) | Forwarding long queries, and spilling to disk |
 | [Stored expressions](stored-expressions.md) | Lost parentheses, and the parser's stack |
 | [Online schema changes](online-schema-changes.md) | Backfills and validation beside writers |
