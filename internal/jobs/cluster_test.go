@@ -3,6 +3,7 @@ package jobs_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -151,11 +153,55 @@ func TestRegionsWorkInParallelAndOutlastAnOutage(t *testing.T) {
 		observer, outcome := c.Connect(1), startStatement(connection, createIndex)
 		c.waitForJob(observer, time.Minute, "state = 'running'")
 		c.Kill(3)
-		time.Sleep(90 * time.Second)
+		time.Sleep(50 * time.Second)
 		c.waitForJob(observer, 0, fmt.Sprint("state = 'running' AND last_error_code = '58R01' AND row_count = ", c.rowCount*2/3))
 		c.Restart(3)
 		expectCode(t, outcome, "")
 		c.checkIndex(observer)
+	})
+}
+
+// While the change lasts, each insert checks the new index in eu-west.
+func TestLongOutageRollsBackASchemaChange(t *testing.T) {
+	for gateway, expectedCode := range map[kv.NodeID]string{2: pgerror.RegionUnavailable, 3: pgerrcode.StatementCompletionUnknown} {
+		t.Run(fmt.Sprint("gateway ", gateway), func(t *testing.T) {
+			runOnSlowCluster(t, servertest.Options{NodesPerRegion: 1}, 2, func(t *testing.T, c *slowCluster) {
+				writer, outcome := c.Connect(1), startStatement(c.Connect(gateway), "CREATE UNIQUE INDEX ON t (code, upper(region))")
+				c.waitForJob(writer, time.Minute, "state = 'running'")
+				c.Isolate(3)
+				const insert = "INSERT INTO t VALUES ('us-east', 0, 0)"
+				expectCode(t, startStatement(writer, insert), pgerror.RegionUnavailable)
+				c.waitForJob(writer, 70*time.Second, "state = 'failed' AND last_error_code = '58R01'")
+				servertest.Execute(t, writer, insert)
+				expectCode(t, outcome, expectedCode)
+			})
+		})
+	}
+}
+
+func TestOnlyTheClientGetsValuesOfUnreplicatedRowsInAnError(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		servertest.Execute(t, c.Connect(3), `CREATE TABLE t (id int PRIMARY KEY, name text)
+			WITH (home_region = 'eu-west', read_replicas = 0)`)
+		servertest.Execute(t, c.Connect(3), "INSERT INTO t VALUES (1, 'private'), (2, 'private')")
+		for i, change := range []string{"ALTER name TYPE int USING name::int", "ADD UNIQUE (name)", "ADD CHECK (name::int < 0)"} {
+			node := kv.NodeID(i + 1)
+			_, err := c.Connect(node).Exec(t.Context(), "ALTER TABLE t "+change)
+			if !strings.Contains(fmt.Sprintf("%#v", err), "private") {
+				t.Errorf("%s returned %#v, expected the value of the row", change, err)
+			}
+			statuses, listErr := c.GetServer(node).Jobs().ListStatuses(t.Context(), kv.StatementOptions{})
+			if listErr != nil || len(statuses) <= i {
+				t.Fatalf("found %d jobs and error %v, expected over %d jobs", len(statuses), listErr, i)
+			}
+			for _, status := range statuses {
+				if strings.Contains(status.ErrorText, "private") {
+					t.Errorf("the stored error %q has the value of a row", status.ErrorText)
+				}
+			}
+		}
 	})
 }
 

@@ -21,6 +21,7 @@ const (
 	// wakeInterval is how often a waiter repeats WakeCoordinator, whose message can be lost.
 	wakeInterval = time.Second
 	// outageTimeout is how long a node may be cut off before its waiters give up and its attached jobs fail.
+	// It is also the limit of Kind.FailsAfterOutage.
 	outageTimeout = time.Minute
 	// rollbackTimeout bounds the wait for a cancellation, and that for a rollback, which continues afterwards.
 	rollbackTimeout = 10 * time.Second
@@ -93,8 +94,8 @@ func (r *Registry) Await(ctx context.Context, id int64) error {
 	case err == nil && record.State == jobspb.State_SUCCEEDED:
 		return nil
 	case err == nil:
-		r.waitForRollback(ctx, id)
-		return decodeError(record.Error)
+		defer r.waitForRollback(ctx, id)
+		return r.fetchUnredactedError(ctx, record)
 	case pgerror.GetCode(cause) == pgerrcode.QueryCanceled || errors.Is(cause, ErrSessionTerminated):
 		return r.cancelAwaitedJob(context.WithoutCancel(ctx), id, cause)
 	}

@@ -128,7 +128,7 @@ func (r *Registry) runJob(ctx context.Context, kind *Kind, id int64) {
 		} else if isLeaseLost(err) {
 			continue
 		}
-		isTransient := retries.recordFailure(err)
+		isTransient := retries.recordFailure(kind, err)
 		if execution != nil && !execution.recordError(ctx, err, isTransient) {
 			continue
 		}

@@ -30,6 +30,8 @@ type Definition struct {
 	Delay time.Duration
 	// IsIrreversible means that the job can neither fail nor be cancelled.
 	IsIrreversible bool
+	// RedactsErrors means that the job reads rows whose values other regions must not store.
+	RedactsErrors bool
 }
 
 // DeriveID returns the ID of the job of kind for subject, of which at most one may be active.
@@ -46,7 +48,7 @@ func (d Definition) newRecord(gateway, holder kv.NodeID) (*jobspb.Record, error)
 		FormatVersion: formatVersion, Id: d.ID, Kind: d.Kind, Owner: d.Owner, Payload: payload,
 		Description: fmt.Sprintf("%.*s", maxDescriptionLength, d.Description), IsIrreversible: d.IsIrreversible,
 		CreateTime: now.UnixMicro(), StartTime: now.Add(d.Delay).UnixMicro(),
-		Gateway: uint32(gateway), Holder: uint32(holder),
+		Gateway: uint32(gateway), Holder: uint32(holder), RedactsErrors: d.RedactsErrors,
 		// A worker of an earlier job with the same ID must not find its own epoch.
 		Epoch: 1 + rand.Int64N(1<<62),
 	}, err

@@ -32,10 +32,12 @@ type retrySchedule struct {
 	delay time.Duration
 	// shortageStart is the time of the first of consecutive errors of class 53.
 	shortageStart time.Time
+	// outageStart and outageEnd are the times of the first and the latest 58R01 of one outage.
+	outageStart, outageEnd time.Time
 }
 
-// recordFailure sets s.delay, and reports whether err is transient. An outage is transient however long it lasts.
-func (s *retrySchedule) recordFailure(err error) (isTransient bool) {
+// recordFailure sets s.delay, and reports whether err is transient for a job of kind.
+func (s *retrySchedule) recordFailure(kind *Kind, err error) (isTransient bool) {
 	s.delay = min(max(2*s.delay, minRetryDelay), maxRetryDelay)
 	code := pgerror.GetCode(err)
 	if errors.As(err, new(finalError)) {
@@ -47,8 +49,14 @@ func (s *retrySchedule) recordFailure(err error) (isTransient bool) {
 		return time.Since(s.shortageStart) < resourceTimeout
 	}
 	s.shortageStart = time.Time{}
-	return code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code) ||
-		pgerrcode.IsOperatorIntervention(code)
+	if code == pgerror.RegionUnavailable {
+		if time.Since(s.outageEnd) > outageTimeout {
+			s.outageStart = time.Now()
+		}
+		s.outageEnd = time.Now()
+		return !kind.FailsAfterOutage || time.Since(s.outageStart) < outageTimeout
+	}
+	return pgerrcode.IsTransactionRollback(code) || pgerrcode.IsOperatorIntervention(code)
 }
 
 // MarkFinal returns err as an error that is not retried, whatever its SQLSTATE.

@@ -147,12 +147,20 @@ func (e *Execution) MakeIrreversible(ctx context.Context, txn kv.Txn) error {
 // Unless isTransient is set or the job cannot be rolled back, it also begins
 // the rollback. It reports whether the operation that has failed should be repeated.
 func (e *Execution) recordError(ctx context.Context, cause error, isTransient bool) (isRetried bool) {
+	var errorNode kv.NodeID
+	if e.record.RedactsErrors {
+		if !isTransient {
+			e.registry.keepUnredactedError(e.record.Id, cause)
+		}
+		cause, errorNode = redactError(cause), e.registry.node
+	}
 	err := e.registry.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		record, err := e.lockRecord(ctx, txn)
 		if err != nil {
 			return err
 		}
 		if isRetried = isTransient || record.IsIrreversible || record.State == jobspb.State_ROLLING_BACK; !isRetried {
+			record.ErrorNode = uint32(errorNode)
 			return beginRollback(txn, record, cause)
 		}
 		isRecent := time.Since(time.UnixMicro(record.ErrorTime)) < errorRefreshInterval

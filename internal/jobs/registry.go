@@ -56,6 +56,9 @@ type Kind struct {
 	Discover func(context.Context) error
 	// Slots, unless nil, bounds the concurrent calls of Run.
 	Slots *semaphore.Weighted
+	// FailsAfterOutage rolls a job back once 58R01 has stopped a part of it for outageTimeout. It is for a job that
+	// can make writers in healthy regions depend on the unavailable one. Other jobs retry without limit.
+	FailsAfterOutage bool
 }
 
 // Config configures a Registry. Only Store is required.
@@ -81,6 +84,8 @@ type Registry struct {
 	metrics metrics
 	// scanRequests and discoveryRequests wake the two loops of the coordinator.
 	scanRequests, discoveryRequests chan struct{}
+	// unredactedErrors maps the ID of a job that has just failed on this node to its *jobspb.Error.
+	unredactedErrors sync.Map
 
 	// mutex guards the following fields, and orders the start of a task with Close.
 	mutex sync.Mutex
@@ -107,6 +112,7 @@ func NewRegistry(config Config) *Registry {
 		config.Router.Transport.Handle(protocol.MethodWakeCoordinator, func(transport.Request) { r.wakeLoops() })
 		config.Router.Transport.Handle(protocol.MethodProcessSpan, r.serveWork)
 		config.Router.Transport.Handle(protocol.MethodProbeJob, r.serveProbe)
+		config.Router.Transport.Handle(protocol.MethodGetJobError, r.serveUnredactedError)
 	}
 	r.startTask(func() { r.repeatOnCoordinator(r.scanRequests, r.startJobs) })
 	r.startTask(func() { r.repeatOnCoordinator(r.discoveryRequests, r.discoverJobs) })

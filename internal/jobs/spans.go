@@ -139,7 +139,7 @@ func (d *dispatcher) runTask(t *task) error {
 		}
 		if err == nil {
 			continue
-		} else if !retries.recordFailure(err) {
+		} else if !retries.recordFailure(d.registry.findKind(d.record.Kind), err) {
 			return MarkFinal(err)
 		}
 		p.update(func() { p.lastError = err })

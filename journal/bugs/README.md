@@ -411,3 +411,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Followers outgrew their memory limit](followers-exceed-memory-limit.md) | Aliased envelopes; back pressure from a slow store |
 | [A violated invariant left its replica serving](violation-leaves-replica-serving.md) | An exit instead of a panic |
 | [A running group misled the recovery of its region](running-group-misleads-recovery.md) | An excluded survivor hid a partial commit; a new group prevented the common timestamp |
+| [A schema change outlasted a cut again, and stored a row's values in every region](first-test-of-jobs.md) | A rollback after a minute; redacted errors |

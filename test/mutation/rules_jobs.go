@@ -8,5 +8,7 @@ var jobMutations = []mutation{
 	{"jobs", "TestOnlyTransientErrorsAreRetried", "jobs/worker.go", "remaining.Start = batch.firstKey", ""},
 	{"jobs", "TestRecordOfALaterFormatIsKeptButNotRun", "jobs/storage.go", "formatVersion = 1", "formatVersion = 2"},
 	{"jobs", "TestDeadlockThroughTheClientOfAJobIsDetected", "sql/sessionlock/deadlock.go", " && h.ClientPID == 0", ""},
+	{"jobs", "TestLongOutageRollsBackASchemaChange", "sql/ddl/manager.go", "FailsAfterOutage: true,", ""},
+	{"jobs", "TestOnlyTheClientGetsValuesOfUnreplicatedRowsInAnError", "jobs/execution.go", "= redactError(cause),", "= cause,"},
 	{"jobs", "TestJobFollowsAMovedRange", "jobs/spans.go", "d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})", ""},
 }

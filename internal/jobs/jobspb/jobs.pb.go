@@ -111,7 +111,11 @@ type Record struct {
 	// row_count is set when the job ends. Until then the checkpoints have it.
 	RowCount int64 `protobuf:"varint,17,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// gateway is the node of the statement that created the job, or 0.
-	Gateway       uint32 `protobuf:"varint,18,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Gateway uint32 `protobuf:"varint,18,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// redacts_errors means that error has no values of rows.
+	RedactsErrors bool `protobuf:"varint,19,opt,name=redacts_errors,json=redactsErrors,proto3" json:"redacts_errors,omitempty"`
+	// error_node, unless 0, briefly has the unredacted cause of the rollback in its memory.
+	ErrorNode     uint32 `protobuf:"varint,20,opt,name=error_node,json=errorNode,proto3" json:"error_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +272,20 @@ func (x *Record) GetRowCount() int64 {
 func (x *Record) GetGateway() uint32 {
 	if x != nil {
 		return x.Gateway
+	}
+	return 0
+}
+
+func (x *Record) GetRedactsErrors() bool {
+	if x != nil {
+		return x.RedactsErrors
+	}
+	return false
+}
+
+func (x *Record) GetErrorNode() uint32 {
+	if x != nil {
+		return x.ErrorNode
 	}
 	return 0
 }
@@ -744,7 +762,7 @@ var File_jobs_proto protoreflect.FileDescriptor
 const file_jobs_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"jobs.proto\x12\x0eregionsql.jobs\"\xa8\x04\n" +
+	"jobs.proto\x12\x0eregionsql.jobs\"\xee\x04\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x03R\x02id\x12\x12\n" +
@@ -768,7 +786,10 @@ const file_jobs_proto_rawDesc = "" +
 	"\n" +
 	"error_time\x18\x10 \x01(\x03R\terrorTime\x12\x1b\n" +
 	"\trow_count\x18\x11 \x01(\x03R\browCount\x12\x18\n" +
-	"\agateway\x18\x12 \x01(\rR\agateway\"\xdd\x01\n" +
+	"\agateway\x18\x12 \x01(\rR\agateway\x12%\n" +
+	"\x0eredacts_errors\x18\x13 \x01(\bR\rredactsErrors\x12\x1d\n" +
+	"\n" +
+	"error_node\x18\x14 \x01(\rR\terrorNode\"\xdd\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

@@ -123,6 +123,8 @@ const (
 	MethodProcessSpan
 	// MethodProbeJob takes the ID of an attached job, and returns whether the node runs it.
 	MethodProbeJob
+	// MethodGetJobError takes the ID of a job, and returns its unredacted jobspb.Error, or nothing.
+	MethodGetJobError
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

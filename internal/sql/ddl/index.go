@@ -133,6 +133,12 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 		}
 		if part.OperatorClass != "" {
 			checkOperatorClass(part.OperatorClass, keyType)
+			// Such a class ignores trailing spaces, and the keys of the index do not.
+			if index.Unique && schema.FindOperatorClass(part.OperatorClass).InputTypeName == "bpchar" &&
+				schema.GetDefaultOperatorClass(keyType).InputTypeName != "bpchar" {
+				pgerror.Raise(pgerror.Unsupported("a unique index with operator class %s on type %s", part.OperatorClass,
+					keyType.Base()))
+			}
 		}
 		if !keyType.IsOrdered() || !keyType.IsStorable() {
 			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`,

@@ -65,6 +65,7 @@ func (m *Manager) RegisterJobs() {
 	for _, name := range []string{indexBuildKind, rewriteKind, validationKind} {
 		m.config.Jobs.Register(jobs.Kind{
 			Name: name, Run: m.runOnlineChange, RollBack: m.rollBackOnlineChange, ProcessBatch: m.processChangeBatch,
+			FailsAfterOutage: true,
 		})
 	}
 	m.config.Jobs.Register(jobs.Kind{

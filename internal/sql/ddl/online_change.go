@@ -37,6 +37,15 @@ func (w *rowWork) getKind() string {
 	return validationKind
 }
 
+// readsUnreplicatedRows reports whether w visits a table with read_replicas = 0.
+func (w *rowWork) readsUnreplicatedRows() bool {
+	isUnreplicated := func(relation *schema.Table) bool {
+		return relation.Locality.Kind != schema.Global && relation.Locality.Partition.Class == 0
+	}
+	return isUnreplicated(w.source) ||
+		slices.ContainsFunc(w.lateKeys, func(key schema.Reference) bool { return isUnreplicated(key.Child) })
+}
+
 // createJob records all that another node needs to do the row work of s, and to repeat s.
 func (s *statement) createJob() {
 	work := s.rowWork
@@ -51,6 +60,7 @@ func (s *statement) createJob() {
 	}
 	pgerror.Raise(s.manager.config.Jobs.Create(s.Context.Txn, jobs.Definition{
 		ID: work.source.Change.ID, Kind: work.getKind(), Description: s.Environment.Source, Owner: s.user, Payload: payload,
+		RedactsErrors: work.readsUnreplicatedRows(),
 	}))
 }
 

@@ -43,10 +43,15 @@ func (b *tableBuilder) planRowWork() {
 	work.NeedsBackfill = work.WritesRows ||
 		slices.ContainsFunc(target.Columns, func(column schema.Column) bool {
 			return column.NotNull && !old.ExcludesNull(&column)
-		}) ||
-		slices.ContainsFunc(target.Checks, func(check schema.Check) bool {
-			return !check.NotValid && !old.HasValidCheck(check.OID)
 		})
+	for _, check := range target.Checks {
+		if !check.NotValid && !old.HasValidCheck(check.OID) {
+			// A job has the settings of the session, but not its other state, such as that of currval.
+			condition := b.compileCondition(check.Expression, "CHECK")
+			work.NeedsBackfill = true
+			work.isOnline = work.isOnline && (!exec.IsVolatile(condition) || dml.CanFillOnline(condition))
+		}
+	}
 	for _, key := range target.ForeignKeys {
 		b.planValidation(work, key)
 	}

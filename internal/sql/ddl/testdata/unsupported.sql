@@ -51,3 +51,7 @@ SELECT current_setting('wal_level', true);
 --> NULL
 ALTER VIEW constants ADD m int;
 --> ERROR 42809: "constants" is not a table
+CREATE TABLE padded (name text);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON padded (name bpchar_ops);
+--> ERROR 0A000: a unique index with operator class bpchar_ops on type text is not supported
