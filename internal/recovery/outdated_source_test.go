@@ -1,0 +1,33 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
+)
+
+func TestS20OutdatedSourceIsNotUsedWhileACurrentCopyIsUnreachable(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(4)
+		servertest.Execute(t, connection, `CREATE TABLE transfers (id int) WITH (home_region = 'eu-west', read_replicas = 3);
+			INSERT INTO transfers VALUES (1)`)
+		time.Sleep(time.Second)
+		// Only node 1 receives further entries.
+		for _, node := range cluster.ListNodes("us-east")[1:] {
+			cluster.GetServer(node).Placement().Registry.Merge(
+				&topology.GroupFence{Group: findGroup(t, connection, "transfers"), Version: 1})
+		}
+		time.Sleep(10 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO transfers VALUES (2)")
+		time.Sleep(3 * time.Second)
+		wipeAndRestart(t, cluster, 4, 5, 6)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(1)
+		time.Sleep(3 * time.Second)
+		_, err := cluster.Recover(t.Context(), 2, acceptPartial("eu-west"))
+		testutil.ExpectError(t, err, "node 1 is unreachable, and may have the only current copy")
+	})
+}
