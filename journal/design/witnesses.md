@@ -48,4 +48,7 @@ In CPU profiles of all nodes with `export = replicated`, the witnesses' writer h
 and 0.9% for applying global entries, which another task did before. The kernel's threads, which do most of a sync, are not in these figures.
 A node wrote about 75 KB/s of witnessed entries, and 240 KB/s with `export = all`.
 
-A minimum interval between syncs could save at most that 1.7%, and would add its length to cross-region commits. We did not add one.
+From that profile we guessed that fewer syncs would gain little. Then `test/benchmark/checkout-cost.sh`, on the quiet machine at 2,000 checkouts a second, gave
+medians of 4.61 ms for 0.3.0, 5.25 with `export = replicated` and 5.27 with `export = all`. So the cost was per message, not per byte.
+A witness that shared its subscription with a read replica got a shipment every 5 ms, and synced and reported each one. It now does so every 20 ms, like any other.
+That lowered the syncs from 215 to 114 a second per node. One pair of runs on the shared machine gave 5.54 and 5.35 ms, which is within their spread.
