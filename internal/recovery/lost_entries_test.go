@@ -89,8 +89,8 @@ func TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion(t *testing.T) {
 		loseGlobalEntries(t, cluster, "UPDATE counters SET value = 1 WHERE region IN ('us-east', 'us-west')")
 		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
 		time.Sleep(10 * time.Second)
-		wipeAndRestart(t, cluster, 1, 2)
 		for _, region := range []string{"us-east", "us-west"} {
+			wipeAndRestart(t, cluster, cluster.ListNodes(region)...)
 			requireOutput(t, cluster, 3, acceptLoss(region), "Recovered")
 			requireOutput(t, cluster, 3, acceptLoss(region), "has its quorum")
 		}
