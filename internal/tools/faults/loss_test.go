@@ -391,6 +391,8 @@ func (r *lossRun) recordRestart(node int) {
 // nevertheless if a voter cannot confirm its disk without the lost ones (S12).
 func (r *lossRun) recoverGlobalAfterPowerLoss() {
 	options := servertest.RecoverOptions{Name: topology.GlobalName, AcceptsDataLoss: true, Timeout: 2 * time.Minute}
+	// Only the operator knows that the lost nodes have applied no later commit. checkRows still allows no partial one.
+	options.AcceptsPartialTransactions = true
 	output, err := r.servers.Recover(r.t.Context(), r.getOperatorNode(), options)
 	r.t.Logf("%v: the recovery of the global group returned %v after:\n%s", time.Now(), err, output)
 	r.require(err)

@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"slices"
-
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -45,10 +43,4 @@ func (p *Plan) FindParticipant(group kv.GroupID) *Participant {
 		}
 	}
 	return nil
-}
-
-func (p *Plan) removeParticipant(group kv.GroupID) {
-	p.Participants = slices.DeleteFunc(p.Participants, func(participant *Participant) bool {
-		return participant.Prepare.Group == group
-	})
 }
