@@ -67,12 +67,12 @@ entry. `TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes` fails without it. The 
 The voter does not append the fetched entries: a witness stores neither the term of each entry nor membership changes, so they would not form a Raft log. The group stays without
 a leader, and `region recover` takes its longest log.
 
-What remains has no fix. A commit is lost only if all of these hold:
+A commit is still lost, but only if all of these hold:
 
 1. One of the two voters that synced it is unreachable, and the other has lost it to a restore.
 2. No reachable node has the entry, or remembers a later frame of the restored disk.
 3. The operator has passed `--disk-check majority --accept-data-loss`, or has returned the node to a machine whose marker predates its run elsewhere.
 
-With 1 and 2, every reachable bit equals that of a history without the commit, as under "What is impossible". The only safe rule is then to wait,
-which is the default. Under the second case of 3 the state also equals that after a killed process, and waiting there would stop every group that loses one
-voter and restarts another.
+For a snapshot of a whole machine there is no fix: every reachable bit equals that of a history without the commit, as under "What is impossible". The only safe rule is
+then to wait, which is the default. For a run on another machine and for a copy of the last second, more evidence could be synced beforehand.
+[Those fixes](../bugs/older-disk-reuses-frame-numbers.md#checked-by-a-second-model) are not built.
