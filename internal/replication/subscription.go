@@ -123,6 +123,8 @@ func (g *Group) getPathCount() int {
 		return 0
 	case g.receivesAppends() && m.hasBacklog:
 		return 1
+	case g.receivesAppends() && g.isGlobal() && !g.isListedAsVoter(g.manager.config.Node):
+		return 1 // The appends end without notice when this voter is removed, and its node's commits need the log.
 	case g.receivesAppends() || g.isFedByWitness() || g.isApplyPaused() && g.isFeedFull():
 		return 0
 	case g.isGlobal() || len(g.subscriber.LocalRelays) > 0: // a paused relay must not stall the replicas behind it

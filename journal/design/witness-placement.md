@@ -52,6 +52,9 @@ A replaced witness deletes its log once the standbys' durable checkpoints have p
 
 A drop uses the last rule, and a decommission the second.
 
+The same test also had one local checkout of 176 ms in 5 of 48 runs. A node that had just been removed as a global voter got no more appends, and subscribed to the log only once
+its leader had timed out. It now subscribes as soon as it is no longer listed, and 40 of 40 runs passed.
+
 ## A leak that a test found
 
 `TestNoByteOfAnExcludedTableLeavesItsRegion` records all bytes that other regions receive. After a change from `export = all` to `replicated` had returned, the leader still shipped
