@@ -171,8 +171,10 @@ func (r *lossRun) checkRecoveredRegion(region string) {
 	if err != nil || !strings.Contains(output, "Index entries repaired: 0. Rows that violate a constraint: 0.") {
 		r.t.Errorf("the check of %s returned %v after:\n%s", region, err, output)
 	}
-	discarded := r.lostAt.Sub(r.allowed.completeThrough[region])
-	if limit := maxDiscardedDuration + 2*r.servers.MaxClockOffset; discarded > limit && !r.allowed.exceedsTolerance {
+	// The loss of two of four nodes may leave every group its quorum. No commit may be missing then.
+	keptThrough, wasRecovered := r.allowed.completeThrough[region]
+	discarded, limit := r.lostAt.Sub(keptThrough), maxDiscardedDuration+2*r.servers.MaxClockOffset
+	if wasRecovered && discarded > limit && !r.allowed.exceedsTolerance {
 		r.t.Errorf("the recovery of %s discarded the last %v before the loss, expected at most %v", region, discarded, limit)
 	}
 }
