@@ -164,7 +164,8 @@ func (p *portal) close() {
 // holdCursors computes the rows of the WITH HOLD cursors before the commit, which fails if any of them does.
 func (s *Session) holdCursors() error {
 	for _, p := range s.portals.named {
-		if !p.isHoldable || p.result.cursor == nil && p.result.deferredOutputs == nil && !sqltxn.IsRowError(p.result.err) {
+		isComputed := p.result.cursor == nil && p.result.deferredOutputs == nil && p.result.origin == nil
+		if !p.isHoldable || isComputed && !sqltxn.IsRowError(p.result.err) {
 			continue
 		}
 		suspend := s.resumeResult(&p.result)

@@ -34,6 +34,8 @@ type result struct {
 	cursor   *exec.Cursor
 	// deferredOutputs, unless nil, completes each row of buffered and cursor when it is fetched.
 	deferredOutputs *exec.DeferredOutputs
+	// origin, unless nil, lets the first fetch start the query again.
+	origin *resultOrigin
 	// options are those under which cursor reads.
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
@@ -75,6 +77,7 @@ func (r *result) readCursor() (row []types.Value, ok bool, err error) {
 }
 
 func (r *result) readRow() (row []types.Value, ok bool, err error) {
+	r.origin = nil
 	if len(r.buffered) == 0 {
 		row, ok, err = r.readCursor()
 	} else {
@@ -188,6 +191,7 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 // row until the client fetches that row, as the client may never do so.
 func (s *Session) suspendResult(r *result, p *prepared) error {
 	if !p.plan.HasLastingCalls() {
+		r.origin = s.newResultOrigin(p, r.cursor)
 		r.deferredOutputs = r.cursor.DeferOutputs()
 		if err := r.bufferRows(prefetchBytes); err != nil && !sqltxn.IsRowError(err) {
 			return err
@@ -219,7 +223,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 
 // keepReadView ends the statement that has started r. The other rows will not reflect later writes or commits.
 func (s *Session) keepReadView(r *result) {
-	if r.cursor != nil && s.txn.HasSuspendedQueries {
+	if r.cursor != nil && s.txn.HasSuspendedQueries || r.origin != nil {
 		r.view, r.catalog = s.execution.Txn.OpenReadView(), s.getCatalog()
 	}
 }
@@ -234,6 +238,7 @@ func (s *Session) refreshPortalCatalog() error {
 
 // resumeResult lets the suspended r compute rows until the call of suspend.
 func (s *Session) resumeResult(r *result) (suspend func()) {
+	origin := s.takeOutdatedOrigin(r)
 	view := r.view
 	if view == nil {
 		return func() {}
@@ -245,6 +250,9 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 	}
 	s.txn.ContinueStatement(options)
 	s.execution.ReadView, s.execution.ViewCatalog = view, r.catalog
+	if origin != nil {
+		r.err = sqltxn.ConvertRestart(s.restartResult(r, origin))
+	}
 	view.SetActive(true)
 	return func() {
 		s.execution.ReadView, s.execution.ViewCatalog = nil, nil

@@ -20,6 +20,9 @@ a spreadsheet's CSV of the value without it.
 | Guess from the line endings | Rejected: scripts on Linux write a byte order mark with `\n` too |
 | Skip it with a notice, and let `BYTE_ORDER_MARK keep` override that | Chosen. Before, only editing the file kept the character. `skip` does the reverse for the text format |
 
+**Checked by a second model.** The argument holds: PostgreSQL 15 writes the row (U+FEFF `a`, 1) as `EF BB BF 61 2C 31 0A`, which is also the row (`a`, 1) after a byte order mark, and nothing else in
+a `COPY` names the writer. It shows that no default is right for both files, not that the default is free: for this one value it differs from PostgreSQL's, with a notice.
+
 We also loaded about 180 generated variants of three small files, with other delimiters, line endings, title rows and number formats, into both systems. Each file that PostgreSQL loaded gave the same rows here.
 
 **Tests.** `TestAmbiguousValuesSurviveRoundTrip` and `TestByteOrderMarkOption`.

@@ -13,4 +13,13 @@ or at the commit for `WITH HOLD`. That reads no table, so it needs no fixed snap
 **What is unspecified.** In PostgreSQL the time of an evaluation follows the plan: below a sort it computed all casts at the first `FETCH`, and in a plain scan at each.
 Here a condition, an output with a subquery, an arm of `UNION`, and a select list with a call such as `pg_sleep` can still run before their fetch. `docs/sessions.md` says so.
 
-**Test.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15.
+**Checked by a second model.** That holds only after the first `FETCH`: with a `SET TimeZone` between two, a condition gave one row under a sequential scan and three under a bitmap scan.
+With the `SET` before the first, the sequential, bitmap and index scans all used the new zone, and so did `UNION ALL`, `DISTINCT`, an aggregate and a subquery. Here each used the old one, which was a wrong answer.
+
+**Second fix.** A query with an operation that is not immutable keeps a read view until its first fetch. If a setting has changed by then, the fetch fixes the snapshot and runs the query again in that view.
+So only such a cursor pays the wait, and risks the `40001`, of the failed attempt.
+
+**Open.** A query with a side effect cannot run twice. And a `UNION ALL` arm keeps the settings of the first `FETCH`, while we found no plan of a plain one in PostgreSQL that does.
+
+**Tests.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15, `TestCursorKeepsItsSnapshotAfterASettingChanges`, and the expected failure
+[cursor-keeps-earlier-settings.py](../../test/knownissues/testdata/clients/cursor-keeps-earlier-settings.py).

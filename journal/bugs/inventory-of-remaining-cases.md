@@ -30,10 +30,17 @@ It ran those marked * on both regionsql and PostgreSQL 15. Storage and the recov
 | --- | --- |
 | A very large volatile operand of `BETWEEN` or `IN` | [Evaluates it once](between-evaluates-operand-once.md) |
 | * `SET (a, b) = ROW((...).*)` beside other volatile assignments | [Evaluates the row as a whole](update-evaluates-in-list-order.md), so in another order |
-| * A cursor's conditions, subqueries and `UNION` arms | May run before their fetch |
+| * A cursor's conditions, after its first fetch | May run before their fetch |
 | * An `UPDATE` that changes no value, under a `FOR UPDATE` cursor | [Returns the row](locking-cursor-skipped-unchanged-row.md), with its current values |
 | A join above a locking subquery of a cursor | [Depends on the join method](portal-read-views.md), as in PostgreSQL |
 | * A `regtype` literal of a prepared statement, after the type is renamed | [Resolves the name again](prepared-literal-follows-settings.md), as PostgreSQL does whenever it replans |
+
+## Checked by a second model
+
+- **Cursors: refuted in part.** No plan that we tried in PostgreSQL runs a condition or an arm of `UNION ALL` before the first `FETCH`. [That is fixed, and two narrower cases are listed](cursor-keeps-earlier-settings.md).
+- **Two mutations of one row: confirmed.** For a full join of two `WITH` updates, PostgreSQL 15 stored the first one's value under a merge join, and the second one's under a hash join.
+  In 27,950 random transactions with foreign keys and `WITH` mutations, 35 outcomes differed from PostgreSQL's (242 with 0.3.0). In 23, PostgreSQL failed and regionsql did not;
+  the 16 of those that we read depend on the order of a scan. In 11 both failed with different codes, and one had `LIMIT` without `ORDER BY`.
 
 ## Left
 

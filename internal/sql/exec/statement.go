@@ -58,6 +58,8 @@ type Statement struct {
 	// HasSessionLiteral is set if a literal's value may depend on TimeZone or DateStyle, and
 	// HasCurrentTimeLiteral if one depends on the transaction's start, as 'today' does.
 	HasSessionLiteral, HasCurrentTimeLiteral bool
+	// HasStableOperations is set if a call, cast or comparison is not immutable, and so may depend on a setting.
+	HasStableOperations bool
 	// DependsOnTimeZone is set if the plan is valid only in the time zone of its compilation.
 	DependsOnTimeZone bool
 	// PlanBytes is the approximate memory of the expressions and constants.
@@ -218,6 +220,9 @@ func (st *Statement) HasRepeatableRoot() bool {
 	}
 	return len(calls) == st.UnrepeatableCallCount
 }
+
+// GetParameters returns the values of the parameters, which are valid until Close.
+func (c *Cursor) GetParameters() []types.Value { return c.state.Parameters }
 
 // RowCount returns the rows that a mutation affected, or that a query has returned so far.
 func (c *Cursor) RowCount() int64 { return c.rowCount }

@@ -68,6 +68,7 @@ func (c *compiler) finishOperation(expression exec.Expr) exec.Expr {
 // it. An error is left for the execution, which may never evaluate the expression.
 func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 	volatility := exec.GetOwnVolatility(expression)
+	c.statement.HasStableOperations = c.statement.HasStableOperations || volatility != builtin.Immutable
 	hasVariable := slices.ContainsFunc(exec.GetArguments(expression), func(e exec.Expr) bool { return !isConstant(e) })
 	if volatility == builtin.Immutable && !hasVariable {
 		value, err := expression.Eval(newFoldingState())

@@ -120,6 +120,7 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 	isEquality := operator.IsComparison && (name == "=" && !isAll || name == "<>" && isAll)
 	_, isOnce := array.(*exec.Once)
 	operator = selectForCollation(operator, s.mergeOperandCollations([]exec.Expr{left, array}))
+	s.statement.HasStableOperations = s.statement.HasStableOperations || operator.Volatility != builtin.Immutable
 	return &exec.ArrayComparison{
 		Operation: exec.NewOperation(types.Bool, s.coerceArguments(operator, left)[0], array),
 		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)),
