@@ -40,7 +40,7 @@ It ran those marked * on both regionsql and PostgreSQL 15. Storage and the recov
 - **Cursors: refuted in part.** No plan that we tried in PostgreSQL runs a condition or an arm of `UNION ALL` before the first `FETCH`. [That is fixed, and two narrower cases are listed](cursor-keeps-earlier-settings.md).
 - **Two mutations of one row: confirmed.** For a full join of two `WITH` updates, PostgreSQL 15 stored the first one's value under a merge join, and the second one's under a hash join.
   In 27,950 random transactions with foreign keys and `WITH` mutations, 35 outcomes differed from PostgreSQL's (242 with 0.3.0). In 23, PostgreSQL failed and regionsql did not;
-  the 16 of those that we read depend on the order of a scan. In 11 both failed with different codes, and one had `LIMIT` without `ORDER BY`.
+  the 16 of those that we read appear to depend on the order of a scan. In 11 both failed with different codes, and one had `LIMIT` without `ORDER BY`.
 
 ## Left
 
