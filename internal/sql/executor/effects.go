@@ -62,8 +62,7 @@ func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
 	effects.addIf(IsForwardable, (compiled.Writes || isPureQuery) && !st.IsInner && !returnsRecord(compiled))
 	effects.addIf(IsSingleUpdate, compiled.Command == "UPDATE" && len(compiled.Mutations) == 1)
 	effects.addIf(RetainsNoRows, isPureQuery)
-	// A batch of locks can restart its statement, which must then have written nothing.
-	effects.addIf(OnlyUsesAdvisoryLocks, len(compiled.Mutations) == 0 && hasOnlyLockCalls(st.Node))
+	effects.addIf(OnlyUsesAdvisoryLocks, hasOnlyLockCalls(st.Node))
 	return effects
 }
 
