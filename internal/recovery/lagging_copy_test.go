@@ -87,7 +87,7 @@ func TestS20LaggingStandbyLosesNoCommit(t *testing.T) {
 }
 
 // The rows of credits exceed what a replay keeps in memory, and include a bulk commit and deltas.
-func TestS20GroupWhoseStandbyNeverHadRowsIsReplayedFromItsFirstEntry(t *testing.T) {
+func TestS20GroupWhoseStandbyNeverHadRowsIsReplayedFromItsWitnesses(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(3)
 		servertest.Execute(t, connection, createLedger+"; ALTER TABLE credits ADD amount int NOT NULL DEFAULT 0")
@@ -101,7 +101,9 @@ func TestS20GroupWhoseStandbyNeverHadRowsIsReplayedFromItsFirstEntry(t *testing.
 			servertest.Execute(t, connection, "UPDATE credits SET amount = amount + 1 WHERE id = -1")
 		}
 		time.Sleep(time.Second)
-		wipeAndRestart(t, cluster, 3)
+		// With an empty disk, node 3 would rebuild a checkpoint from the log.
+		cluster.Kill(3)
+		waitUntilJoined(t, cluster, cluster.StartNode("eu-west"))
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
 		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 20 FROM debits JOIN credits USING (id)",
 			"SELECT sum(length(body)) = 15000000 AND sum(amount) = 20 FROM credits")

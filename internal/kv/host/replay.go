@@ -130,19 +130,18 @@ type Checkpoint struct {
 	Timestamp hlc.Timestamp
 }
 
-// DescribeCheckpoint describes the stored state of this node's replica of a regional group.
+// DescribeCheckpoint describes what this node has stored of a regional group.
 func (h *Host) DescribeCheckpoint(group kv.GroupID) (Checkpoint, error) {
-	running := h.findRegional(group)
-	if running == nil {
-		return Checkpoint{}, fmt.Errorf("this node has no replica of group %d", group)
-	}
-	stored, err := running.store.LoadState()
+	replay, err := h.StartReplay(ReplayOptions{Group: group, OmitsRows: true})
 	if err != nil {
 		return Checkpoint{}, err
 	}
-	detached := h.newReplicaOnStore(running.state.Group, running.store)
-	defer detached.unload()
-	timestamp, err := detached.loadDetached(stored, true)
+	defer replay.Close()
+	stored, err := replay.replica.store.LoadState()
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	timestamp, err := replay.replica.loadDetached(stored, true)
 	return Checkpoint{stored.Index, timestamp}, err
 }
 
