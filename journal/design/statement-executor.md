@@ -48,4 +48,3 @@ The cases of `executor/nested_test.go` also run on PostgreSQL 15, as PL/pgSQL fu
 - A nested statement cannot be DDL or a utility statement.
 - A plan that runs nested statements is never forwarded and assumes no key's absence, since its effects are unknown.
 - Internal statements without output keep a small restart loop, in `RunSilentStatement`.
-- A job has no session, so an expression that it evaluates gets `0A000` from `set_config` and from advisory locks.
