@@ -8,12 +8,14 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // An online schema change is a job with the ID of its schema.Change. The two are created in one transaction, and
@@ -154,12 +156,24 @@ func (s *statement) publishChange(change *jobspb.SchemaChange, job *jobs.Executi
 	if s.rowWork == nil || !schema.Equal(s.rowWork.source, source) {
 		pgerror.Raise(errConcurrentChange)
 	}
+	s.requireExportedParents()
 	s.validateLateKeys()
 	s.recordFill()
 	s.ensurePartitions()
 	s.reportChangedRelations()
 	pgerror.Raise(s.manager.saveAndDiscard(s.Context.Txn, s.base, s.editor))
 	pgerror.Raise(job.Finish(s.Context.Ctx, s.Context.Txn))
+}
+
+// requireExportedParents makes the publication wait for the parent rows that the job's batches have read (X2). Those
+// can be in other homes than the job's spans, and a batch that only validates has no commit that would wait for them.
+func (s *statement) requireExportedParents() {
+	startedAt := hlc.Timestamp(time.UnixMicro(s.rowWork.source.Change.StartTime).UnixNano())
+	for _, key := range s.rowWork.EarlyKeys {
+		for _, home := range table.NewLayout(s.base.GetTable(key.Parent), s.Environment.Regions).Homes {
+			s.Context.Txn.RequireExport(home, startedAt)
+		}
+	}
 }
 
 func (m *Manager) rollBackOnlineChange(ctx context.Context, txn kv.Txn, job *jobs.Execution) error {
