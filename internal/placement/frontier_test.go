@@ -143,6 +143,24 @@ func TestX3StandbyPausesAtItsMemoryBoundAndResumes(t *testing.T) {
 	})
 }
 
+func TestCheckpointsDoNotGrowWhileTheFrontierIsStalled(t *testing.T) {
+	runStallableCluster(t, "replicated", func(t *testing.T, c stallableCluster) {
+		const commitCount = 200 // The outcome of each takes about 32 bytes.
+		group := findGroup(t, c.Cluster, c.connection, "stock")
+		c.stallFrontier()
+		for id := range commitCount {
+			servertest.Execute(t, c.connection, fmt.Sprintf("INSERT INTO stock VALUES (%d); INSERT INTO orders VALUES (%[1]d)", id))
+		}
+		time.Sleep(6 * time.Second)
+		servertest.Execute(t, c.connection, "INSERT INTO stock VALUES (-1, 'last')")
+		waitForStoredText(t, c.Cluster, 2, group.ID, "last")
+		time.Sleep(time.Second)
+		if size := len(loadStoredState(t, c.Cluster, 2, group.ID).Checkpoint); size > commitCount {
+			t.Errorf("the checkpoint has %d bytes, expected no outcome of the %d commits", size, commitCount)
+		}
+	})
+}
+
 func TestX3FencedStandbyStoresNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, servertest.Options{NodesPerRegion: 1}, placement.Policy{})

@@ -164,6 +164,7 @@ func (s *Service) preferSurvivingVoters(ctx context.Context, plan *RegionPlan) e
 			extended.Sources[group] = plan.nodes.findLongestSource(export.view.Groups[group])
 			hasVoter = hasVoter || extended.Sources[group].Kind == Voter
 			extended.limitTimestamp(export, group, extended.Sources[group].CompleteThrough, plan.Timestamp)
+			extended.checkEarlyWatermark(export, group)
 		}
 	}
 	if !hasVoter || export.isDestroyed {

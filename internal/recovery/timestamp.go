@@ -20,12 +20,16 @@ type exportState struct {
 	emptyThrough map[kv.GroupID]hlc.Timestamp
 	// isDestroyed is set if a recovery of the global group has given up the region, whose logs may then have used lost
 	// global entries above Frontier.
-	isDestroyed bool
+	isDestroyed     bool
+	earlyWatermarks frontier.Watermarks
 }
 
 func newExportState(exports *frontier.State, view *topology.Topology, region kv.RegionID) exportState {
 	isInRegion := func(id kv.GroupID) bool { return view.Groups[id] != nil && view.Groups[id].Partition.Home == region }
-	return exportState{exports.Regions[region], view, exports.EmptyThrough, slices.ContainsFunc(exports.LostGroups, isInRegion)}
+	return exportState{
+		exports.Regions[region], view, exports.EmptyThrough, slices.ContainsFunc(exports.LostGroups, isInRegion),
+		exports.EarlyWatermarks,
+	}
 }
 
 // getRequired returns the timestamp through which global entries depend on group. Those after its recovery point do not.
@@ -74,6 +78,16 @@ func (p *RegionPlan) chooseTimestamp(export exportState) {
 	p.Timestamp = hlc.MaxTimestamp
 	for _, group := range exported {
 		p.limitTimestamp(export, group.ID, p.Sources[group.ID].CompleteThrough, export.getRequired(group.ID))
+		p.checkEarlyWatermark(export, group.ID)
+	}
+}
+
+// checkEarlyWatermark refuses the plan if other groups may have dropped the outcomes of commits that the longest log of
+// group lacks. refusePartialCommits would not find those.
+func (p *RegionPlan) checkEarlyWatermark(export exportState, group kv.GroupID) {
+	if end, required := p.Sources[group].CompleteThrough, export.earlyWatermarks[group].ComputedAt; end < required {
+		p.addRefusal("the log of group %d ends at %s, but other groups depend on it through %s",
+			group, FormatTimestamp(end), FormatTimestamp(required))
 	}
 }
 

@@ -96,3 +96,14 @@ func TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestX2LongestLogMustReachItsEarlyWatermark(t *testing.T) {
+	for computedAt, refusalCount := range map[hlc.Timestamp]int{100: 0, 101: 1} {
+		input := newPlanInput()
+		input.earlyWatermarks = frontier.Watermarks{2: {Resolved: 95, ComputedAt: computedAt}}
+		plan := RegionPlan{Region: 1, groups: []kv.GroupID{2}, nodes: input.nodes}
+		if plan.chooseTimestamp(input.exportState); len(plan.Refusals) != refusalCount {
+			t.Errorf("ComputedAt = %d gives the refusals %q, expected %d", computedAt, plan.Refusals, refusalCount)
+		}
+	}
+}

@@ -412,4 +412,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A violated invariant left its replica serving](violation-leaves-replica-serving.md) | An exit instead of a panic |
 | [A running group misled the recovery of its region](running-group-misleads-recovery.md) | An excluded survivor hid a partial commit; a new group prevented the common timestamp |
 | [A foreign key was validated by parent rows that a recovery discarded](foreign-key-validated-by-lost-parents.md) | The publication waits for the export of the parents |
+| [A stalled frontier made checkpoints grow without limit](stalled-frontier-keeps-outcomes.md) | Early watermarks |
 | [A schema change outlasted a cut again, and stored a row's values in every region](first-test-of-jobs.md) | A rollback after a minute; redacted errors |

@@ -53,6 +53,8 @@ type State struct {
 	// Their logs above the frontier may depend on lost global entries.
 	LostGroups  []kv.GroupID
 	LostPeriods []LostPeriod
+	// EarlyWatermarks has the last early watermark of each group, until it retires.
+	EarlyWatermarks Watermarks
 }
 
 // Code implements codec.Message.
@@ -61,6 +63,14 @@ func (s *State) Code(c *codec.Codec) {
 	codec.Map(c, &s.EmptyThrough, codec.Uint, codec.Int)
 	codec.Slice(c, &s.LostGroups, codec.Uint)
 	codec.Messages(c, &s.LostPeriods)
+	s.EarlyWatermarks.Code(c)
+}
+
+// UpdateEarlyWatermarks returns s with the entries of changed.
+func (s *State) UpdateEarlyWatermarks(changed Watermarks) *State {
+	next := *s
+	next.EarlyWatermarks = s.EarlyWatermarks.Merge(changed)
+	return &next
 }
 
 // UpdateRegions returns s with the entries of changed.
@@ -79,6 +89,8 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 	switch {
 	case len(group.Voters) == 0:
 		delete(next.EmptyThrough, group.ID)
+		next.EarlyWatermarks = maps.Clone(s.EarlyWatermarks)
+		delete(next.EarlyWatermarks, group.ID)
 		next.LostGroups = slices.DeleteFunc(slices.Clone(s.LostGroups), func(id kv.GroupID) bool { return id == group.ID })
 	case group.ExportState == topology.AwaitingExport:
 		next.EmptyThrough[group.ID] = hlc.MaxTimestamp

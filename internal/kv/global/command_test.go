@@ -17,6 +17,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		&commitCommand{record: record, writes: []protocol.Write{{Key: kv.SchemaVersionKey, Value: kv.NewRow(nil)}}},
 		&Report{Node: 1, Resolved: replica.Watermarks{2: 6}},
 		&frontierCommand{frontier.Regions{1: {Frontier: 4, Required: 3}}},
+		&earlyWatermarkCommand{frontier.Watermarks{2: {Resolved: 6, ComputedAt: 7}}},
 		&recoveryCommand{[]kv.GroupID{2}, 9},
 		&leaseCommand{[]holderID{{1, 7}}, 8},
 		&announcement{txn: txn, spans: []kv.Span{kv.PrefixSpan(kv.SchemaVersionKey)}},

@@ -26,14 +26,16 @@ type exportGate struct {
 	// progress starts empty, since witnesses repeat their reports.
 	progress frontier.Progress
 	// commits wait in the order of their arrival. They have taken no lock here.
-	commits    []*commitOperation
-	watermarks map[kv.GroupID]waitingWatermark
+	commits []*commitOperation
+	// watermarks let other groups drop outcomes, so they wait until the commands that resolved those are exported.
+	// earlyWatermarks arrived while an older one of their group was waiting.
+	watermarks, earlyWatermarks frontier.Watermarks
 }
 
 func newExportGate(logged *frontier.State) exportGate {
 	return exportGate{
 		regions: maps.Collect(maps.All(logged.Regions)), unlogged: frontier.Regions{}, inherited: logged,
-		progress: frontier.Progress{}, watermarks: map[kv.GroupID]waitingWatermark{},
+		progress: frontier.Progress{}, watermarks: frontier.Watermarks{}, earlyWatermarks: frontier.Watermarks{},
 	}
 }
 
@@ -83,6 +85,7 @@ func (m *Machine) advanceFrontiers(now replica.Instant) {
 		gate.raiseRegion(region, frontier.Region{Frontier: computed})
 	}
 	m.logExportedWatermarks(view)
+	m.logEarlyWatermarks(view, now.Timestamp)
 	gate.commits = slices.DeleteFunc(gate.commits, func(waiting *commitOperation) bool {
 		status := waiting.checkExport(view)
 		switch {

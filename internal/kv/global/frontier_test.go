@@ -3,11 +3,13 @@ package global
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
@@ -57,4 +59,30 @@ func TestX5GlobalRecoveryFreezesTheFrontierAcrossARestart(t *testing.T) {
 
 	view = view.Merge(&topology.RecoveryPoint{Group: participantGroup, Timestamp: 100, DiscardedThrough: 250})
 	expectFrontier(300, 300)
+}
+
+func TestX2EarlyWatermarkWaitsForItsGroupAndForTheFlush(t *testing.T) {
+	const witnessNode, stalledGroup, second = 2, participantGroup + 1, hlc.Timestamp(time.Second)
+	view := (&topology.Topology{Regions: []string{"home", "other"}}).Merge(
+		&topology.Node{ID: witnessNode, Region: 2}, &topology.ExportPolicy{Region: 1, EnforcedLosses: 1})
+	for _, id := range []kv.GroupID{participantGroup, stalledGroup} {
+		view = view.Merge(&topology.Group{
+			ID: id, Partition: kv.Partition{Home: 1, Class: 1}, Voters: []kv.NodeID{1}, Witnesses: []kv.NodeID{witnessNode},
+		})
+	}
+	leader := newTestLeader(t)
+	leader.getTopology = func() *topology.Topology { return view }
+	for _, reportedAt := range []hlc.Timestamp{100, 200} {
+		resolved := replica.Watermarks{participantGroup: reportedAt - 10}
+		leader.ReceiveReport(&Report{Node: 1, Pins: PinList{ReportedAt: reportedAt}, Resolved: resolved})
+	}
+	for i, step := range []struct{ exported, flushed, expected hlc.Timestamp }{{199, 200, 0}, {200, 199, 0}, {200, 200, 190}} {
+		witness := frontier.Witness{Group: participantGroup, Node: witnessNode}
+		leader.ReceiveWitnessReports([]frontier.Report{{Witness: witness, Closed: step.exported}})
+		logEntry(t, leader, hlc.Timestamp(10+i)*second)
+		resolved, _ := leader.GetReportedState()
+		if actual := leader.GetExports().EarlyWatermarks.RaiseResolved(resolved, step.flushed)[participantGroup]; actual != step.expected {
+			t.Errorf("the usable watermark is %d in step %+v", actual, step)
+		}
+	}
 }

@@ -97,6 +97,8 @@ func (*Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(frontierCommand)
 	case replica.KindGlobalRecovery:
 		return new(recoveryCommand)
+	case replica.KindEarlyWatermark:
+		return new(earlyWatermarkCommand)
 	}
 	return nil
 }
@@ -121,6 +123,8 @@ func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Time
 		m.resolveAnnouncement(command.txn)
 	case *frontierCommand:
 		m.exports = m.exports.UpdateRegions(command.Regions)
+	case *earlyWatermarkCommand:
+		m.exports = m.exports.UpdateEarlyWatermarks(command.Watermarks)
 	case *recoveryCommand:
 		m.exports = m.exports.AddGlobalRecovery(command.lostGroups, frontier.LostPeriod{After: m.closed, Through: command.fencedAt})
 	default:

@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/topology"
@@ -53,10 +54,6 @@ func (r *Report) Code(c *codec.Codec) {
 	r.Resolved.Code(c)
 }
 
-// waitingWatermark was computed at or before the clock reading computedAt. It lets other groups drop the outcomes of
-// its group's attempts, so it waits until the commands that resolved those are exported (X2).
-type waitingWatermark struct{ watermark, computedAt hlc.Timestamp }
-
 // ReceiveReport logs the pins of report and queues its watermarks, if this replica leads.
 func (m *Machine) ReceiveReport(report *Report) {
 	l := m.leadership
@@ -66,9 +63,12 @@ func (m *Machine) ReceiveReport(report *Report) {
 	l.lastReportTimes[report.Node] = report.Pins.ReportedAt
 	m.AppendCommand(&Report{Node: report.Node, Pins: report.Pins})
 	for group, watermark := range report.Resolved {
+		received := frontier.Watermark{Resolved: watermark, ComputedAt: report.Pins.ReportedAt}
 		// The older one stays, or else a frontier that lags by more than the reports' interval would admit none.
 		if _, isWaiting := l.gate.watermarks[group]; !isWaiting {
-			l.gate.watermarks[group] = waitingWatermark{watermark, report.Pins.ReportedAt}
+			l.gate.watermarks[group] = received
+		} else if _, isWaiting := l.gate.earlyWatermarks[group]; !isWaiting {
+			l.gate.earlyWatermarks[group] = received
 		}
 	}
 }
@@ -76,9 +76,9 @@ func (m *Machine) ReceiveReport(report *Report) {
 func (m *Machine) logExportedWatermarks(view *topology.Topology) {
 	gate, admitted := &m.leadership.gate, replica.Watermarks{}
 	for id, waiting := range gate.watermarks {
-		status := gate.admitWatermark(view, view.Groups[id], waiting.computedAt)
+		status := gate.admitWatermark(view, view.Groups[id], waiting.ComputedAt)
 		if status == protocol.OK {
-			admitted[id] = waiting.watermark
+			admitted[id] = waiting.Resolved
 		}
 		if status != protocol.NotExported {
 			delete(gate.watermarks, id)

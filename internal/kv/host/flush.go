@@ -64,6 +64,9 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 
 func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
 	through = r.limitFlush(through)
+	if r.regional != nil && r.state.IsLoaded {
+		resolved = r.host.GetExports().EarlyWatermarks.RaiseResolved(resolved, r.state.Versions.GetFlushed())
+	}
 	limit := r.prepareFlush(resolved)
 	through = mvcc.AlignFlushTimestamp(min(through, limit))
 	if through <= 0 {

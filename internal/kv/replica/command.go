@@ -31,6 +31,7 @@ const (
 	KindRecordWithWrites
 	KindFrontier
 	KindGlobalRecovery
+	KindEarlyWatermark
 )
 
 // Command is a state change that a leader has already validated, so applying it cannot fail.
