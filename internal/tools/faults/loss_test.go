@@ -401,6 +401,7 @@ func (r *lossRun) recoverGlobalAfterPowerLoss() {
 	if !strings.Contains(output, "Recovered") {
 		r.t.Fatal("the recovery of a region failed, although the global group has its quorum")
 	}
+	r.checkRepairs(output)
 	r.hasExcludedLostNodes = true
 }
 
@@ -452,9 +453,15 @@ func (r *lossRun) runRecovery(options servertest.RecoverOptions) error {
 	if len(timestamps) > 0 {
 		r.allowed.completeThrough[options.Name], _ = time.Parse(time.RFC3339Nano, slices.Min(timestamps))
 	}
-	hasRepaired := strings.Contains(output, "Index entries repaired") && !strings.Contains(output, "Index entries repaired: 0.")
-	if hasRepaired && !r.allowed.acceptsPartialTransactions {
+	r.checkRepairs(output)
+	return err
+}
+
+var repairPattern = regexp.MustCompile(`Index entries repaired: [1-9]`)
+
+// checkRepairs takes the output of a recovery, whose repair would hide wrong index entries from the later checks.
+func (r *lossRun) checkRepairs(output string) {
+	if repairPattern.MatchString(output) && !r.allowed.acceptsPartialTransactions {
 		r.t.Error("the indexes needed a repair, although no transaction is partial")
 	}
-	return err
 }
