@@ -105,12 +105,16 @@ func (a *allocator) chooseStandbys(group *topology.Group, stuck []kv.NodeID) []k
 	})
 }
 
-// chooseWitnesses returns the intended witnesses of group, evenly spread over the other regions. Within a region it
+// chooseWitnesses returns the intended witnesses of group, spread over the other regions. Within a region it
 // prefers a node that receives the log anyway: one of the intended standbys, or a read replica.
+//
+// If the frontier needs only one region, the nearest gets two. A lost packet stalls one connection for a round trip, and
+// the frontier would otherwise fall back to the second nearest region for several percent of the time.
 func (a *allocator) chooseWitnesses(group *topology.Group, standbys []kv.NodeID) []kv.NodeID {
 	getRank := func(node *topology.Node, chosen []*topology.Node) []int {
 		regionCount, zoneCount := countNeighbours(node, chosen)
 		return []int{
+			rankTrueFirst(len(chosen) == 1 && regionCount == 1 && a.countStandbyRegions(group) == 1),
 			regionCount,
 			a.distanceRanks[node.Region],
 			rankTrueFirst(slices.Contains(standbys, node.ID)),

@@ -53,8 +53,8 @@ func hasSameCopies(first, second *topology.Group) bool {
 	return slices.Equal(first.Standbys, second.Standbys) && slices.Equal(first.Witnesses, second.Witnesses)
 }
 
-func TestNewGroupHasEvenlySpreadWitnessesAndNeedsNoRepair(t *testing.T) {
-	for regionCount, expectedCounts := range map[int][]int{1: nil, 2: {3}, 3: {2, 2}, 4: {1, 1, 2}, 5: {1, 1, 1, 1}, 7: {1, 1, 1, 1}} {
+func TestNewGroupHasTwoWitnessesInOneRegionAndNeedsNoRepair(t *testing.T) {
+	for regionCount, expectedCounts := range map[int][]int{1: nil, 2: {3}, 3: {2, 2}, 4: {1, 1, 2}, 5: {1, 1, 2}, 7: {1, 1, 2}} {
 		p := newCurrentExportPlanner(buildTopology(regionCount, 3, kv.Partition{Home: 1, Class: 2}))
 		group, counts := p.view.Groups[exportedGroup], map[kv.RegionID]int{}
 		for _, node := range group.Witnesses {
@@ -79,7 +79,9 @@ func TestGroupsOfOneLeaderShareTheirWitnesses(t *testing.T) {
 	p := newPlanner(view, kv.GlobalHome, Policy{}, nil)
 	p.addPartitions([]kv.Partition{{Home: 1}, {Home: 1, Class: 1}})
 	first, second := p.view.Groups[exportedGroup], p.view.Groups[exportedGroup+1]
-	if others := subtractNodes(slices.Concat(first.Standbys, first.Witnesses, second.Witnesses), second.ReadReplicas); len(others) > 0 {
+	// The nearest region has one read replica but two witnesses, so both groups share one further peer there.
+	others := subtractNodes(slices.Concat(first.Standbys, first.Witnesses, second.Witnesses), second.ReadReplicas)
+	if len(slices.Compact(slices.Clone(others))) != 1 {
 		t.Errorf("the leader of %+v and %+v has the further peers %v", first, second, others)
 	}
 }

@@ -133,9 +133,9 @@ func (e *exporter) commitGroups(ctx context.Context, records []topology.Record, 
 	return nil
 }
 
-// rankRegionsByDistance returns the round trip to each region, or nil if every other region gets a witness anyway.
+// rankRegionsByDistance returns the round trip to each region, or nil if every other region gets two witnesses anyway.
 func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topology.Group) map[kv.RegionID]int {
-	if view.CountRegions()-1 <= witnessCount {
+	if view.CountRegions()-1 <= witnessCount/2 {
 		return nil
 	}
 	ranks := map[kv.RegionID]int{}
@@ -144,6 +144,10 @@ func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topolog
 		percent := 100
 		if slices.ContainsFunc(nodes, func(node *topology.Node) bool { return group.IsExportedTo(node.ID) }) {
 			percent = witnessedRoundTripPercent
+		}
+		isElsewhere := func(id kv.NodeID) bool { return view.Nodes[id].Region != region }
+		if len(slices.DeleteFunc(slices.Clone(group.Witnesses), isElsewhere)) > 1 {
+			percent = percent * witnessedRoundTripPercent / 100 // The same hysteresis applies to a second witness.
 		}
 		if len(nodes) > 0 {
 			roundTrip := cmp.Or(e.Host.Transport.RoundTrip(nodes[0].ID).Microseconds(), math.MaxInt32)

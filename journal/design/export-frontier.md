@@ -22,6 +22,36 @@ So the global log now waits for them (X1, X2 and X5 in docs/safety-rules.md).
 The documented retry after `40003` takes `23505` as proof that the first attempt committed. That makes the error an acknowledgement, so a region-durable
 transaction waits before it reports one.
 
+## Measurements
+
+All figures are milliseconds for the shop on the default topology of 15 nodes, in the order us-east, us-west, eu-west, sa-east, ap-northeast.
+
+**The wait for the frontier.** Real processes at 600 checkouts a second, on a machine that other work overloaded. The least disturbed run of each release:
+
+| Cross-region checkout | Median | p99 |
+| --- | --- | --- |
+| 0.3.0 | 395, 457, 496, 545, 531 | 478, 551, 592, 1036, 614 |
+| With the wait | 467, 453, 505, 539, 525 | 538, 518, 560, 614, 607 |
+| 20 nodes, 400 a second, `export = all`; the nearest witness of us-east, also its standby, is paused during the run | 512, 475, 539, 548, 580 | 623, 569, 725, 638, 666 |
+
+As calculated, only the global leader's region pays, and it pays one round trip. A region has 150 to 700 such checkouts in a run, so two retries after a price
+change decide its p99. In three alternating runs, one region exceeded 750 in all three of 0.3.0, and in two with either setting of `export`.
+
+**Two witnesses in the nearest region.** The objective of a region-durable local checkout is a p99 of 130, 130, 140, 170, 160. With one witness in each region the medians were
+the nearest round trip + 21, but most p99 missed. We first blamed the machine's load. Then we noticed that each p99 was the round trip to the *second* nearest region + 20 or more.
+At 0.1% loss and 200 shipments a second, a connection waits for a retransmission for several percent of the time. Virtual time, which has no CPU contention, confirmed it
+(200 checkouts a second for 60 s, the worst of three seeds):
+
+| Witnesses | Median | p99 |
+| --- | --- | --- |
+| One in each other region | 96, 96, 106, 137, 127 | 109, 130, **158**, **198**, **179** |
+| Two in the nearest region, none in the farthest | 95, 95, 105, 136, 126 | 102, 102, 112, 142, 132 |
+
+A second connection to each witness, or a fifth witness, would have sent more bytes. The price of the chosen placement is that three regions witness the log instead of four.
+And the leader sends one more stream if the nearest region has only one read replica, or if a standby that serves no reads lies in a region without a witness.
+Three alternating runs on real processes, at a load average of 57 to 146 on 32 cores, showed no gain: both
+placements missed the objective in every region.
+
 ## Mistakes in the first version
 
 - Only groups that limit the frontier counted as dependencies. A commit in a group that was still getting its witnesses left `Required` alone. When the region was lost just
