@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -37,6 +38,7 @@ func TestS7FailedSnapshotMoveKeepsEarlierReads(t *testing.T) {
 		c.begin(1).put(kv.SchemaVersionKey, 2).commit()
 		c.begin(1).put(lockedKey, 1).commit()
 
+		c.setRoundTrip(2, 1, time.Millisecond) // Otherwise a response can race with the cancellation.
 		writer.BeginStatement(kv.StatementOptions{})
 		options := kv.ReadOptions{Lock: kv.LockWait, Columns: valueColumn.Set()}
 		err := writer.Get(ctx, [][]byte{lockedKey}, options, make([]kv.Row, 1))

@@ -95,6 +95,12 @@ func TestS2StepsLeaveNoReadStale(t *testing.T) {
 		"behind a distant voter":       {clockOffsets{7: 20}, func(c *steppingCluster) { c.setOffset(5, -33) }, []int{5}},
 		"behind a distant non-voter":   {clockOffsets{9: 20}, func(c *steppingCluster) { c.setOffset(5, -33) }, []int{5}},
 		"ahead of a distant non-voter": {clockOffsets{9: -20}, func(c *steppingCluster) { c.setOffset(5, 33) }, []int{5}},
+		// Node 10 has no witness or regional replica, so node 5 learns of its clock only through a global voter.
+		"behind a distant node that is no peer": {clockOffsets{10: 20}, func(c *steppingCluster) {
+			c.WaitUntilReady(c.StartNode("eu-west"))
+			time.Sleep(2 * time.Second)
+			c.setOffset(5, -33)
+		}, []int{5}},
 		"restart behind a distant voter": {clockOffsets{7: 20}, func(c *steppingCluster) {
 			c.offsets[5] = -45
 			c.Restart(5)
