@@ -209,3 +209,26 @@ func TestS20OldCopiesStayUntilTheNewGroupsAreExported(t *testing.T) {
 		expectTrue(t, connection, hasAllOrders)
 	})
 }
+
+// The row is younger than the periodic flush of the engine, and a read replica has no log.
+func TestS20LastCopyWithoutWitnessesSurvivesARestart(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{Regions: []string{"us-east", "eu-west"}}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE notes (body text) WITH (home_region = 'eu-west')")
+		servertest.Execute(t, connection, "INSERT INTO notes VALUES ('kept')")
+		time.Sleep(2 * time.Second)
+		wipeAndRestart(t, cluster, 4, 5, 6)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(1, 2, 3)
+		for _, node := range cluster.ListNodes("us-east") {
+			disk := cluster.CopyDisk(node)
+			testutil.RequireNoError(t, disk.RemoveAll(disk.PathJoin(servertest.DataDirectory, "witness")))
+			cluster.ReplaceDisk(node, disk)
+		}
+		cluster.Restart(1, 2, 3)
+		waitUntilJoined(t, cluster, 1, 2, 3)
+		time.Sleep(10 * time.Second)
+		requireOutput(t, cluster, 1, acceptPartial("eu-west"))
+		expectTrue(t, cluster.Connect(4), "SELECT count(*) = 1 FROM notes")
+	})
+}

@@ -84,6 +84,7 @@ func (s *Service) finalizePlan(ctx context.Context, plan *RegionPlan) error {
 // storeTimestamp ends the freeze of the region's frontier (X5). Every read lease from before the fences has ended.
 func (s *Service) storeTimestamp(ctx context.Context, plan *RegionPlan) error {
 	return s.StoreRecoveryPoints(ctx, plan.groups, plan.view, topology.RecoveryPoint{
-		Timestamp: plan.Timestamp, DiscardedThrough: s.Host.Clock.Latest(), Required: plan.required,
+		Timestamp: plan.Timestamp, DiscardedThrough: s.Host.Clock.Latest(),
+		Required: plan.required, Frontier: s.Host.GetLoggedFrontier(plan.Region),
 	})
 }

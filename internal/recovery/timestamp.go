@@ -32,12 +32,12 @@ func newExportState(exports *frontier.State, view *topology.Topology, region kv.
 	}
 }
 
-// getRequired returns the timestamp through which global entries depend on group. Those after its recovery point do not.
-func (e exportState) getRequired(group kv.GroupID) hlc.Timestamp {
+// getLogged returns the region's timestamps as they apply to group. Global entries after its recovery point do not.
+func (e exportState) getLogged(group kv.GroupID) frontier.Region {
 	if point := e.view.FindRecoveryPoint(group); point != nil {
-		return point.Required
+		return frontier.Region{Frontier: point.Frontier, Required: point.Required}
 	}
-	return e.Required
+	return e.Region
 }
 
 // getLimit returns the highest T for group. A region that enforces no loss can have Required above Frontier, and both
@@ -77,7 +77,7 @@ func (p *RegionPlan) chooseTimestamp(export exportState) {
 	}
 	p.Timestamp = hlc.MaxTimestamp
 	for _, group := range exported {
-		p.limitTimestamp(export, group.ID, p.Sources[group.ID].CompleteThrough, export.getRequired(group.ID))
+		p.limitTimestamp(export, group.ID, p.Sources[group.ID].CompleteThrough, export.getLogged(group.ID).Required)
 		p.checkEarlyWatermark(export, group.ID)
 	}
 }
@@ -96,7 +96,7 @@ func (p *RegionPlan) limitTimestamp(export exportState, group kv.GroupID, logEnd
 	end, point := max(logEnd, export.emptyThrough[group]), export.view.FindRecoveryPoint(group)
 	p.Timestamp = min(p.Timestamp, end)
 	switch {
-	case logEnd == 0 && end < max(required, 1):
+	case logEnd == 0 && end < max(required, export.getLogged(group).Frontier, 1):
 		p.addRefusal("no reachable witness has the log of group %d", group)
 	case end < required:
 		p.addRefusal("the log of group %d ends at %s, but global commits depend on the region through %s",
@@ -111,7 +111,7 @@ func (p *RegionPlan) limitTimestamp(export exportState, group kv.GroupID, logEnd
 func (p *RegionPlan) chooseCommonTimestamp(groups []*topology.Group, export exportState) {
 	limit, required := hlc.MaxTimestamp, hlc.Timestamp(0)
 	for _, group := range groups {
-		limit, required = min(limit, export.getLimit(group.ID)), max(required, export.getRequired(group.ID))
+		limit, required = min(limit, export.getLimit(group.ID)), max(required, export.getLogged(group.ID).Required)
 	}
 	limit = max(limit, required)
 	p.Timestamp = limit
@@ -131,6 +131,8 @@ func (p *RegionPlan) chooseCommonTimestamp(groups []*topology.Group, export expo
 	// After a refusal each group keeps as much as it can.
 	if len(p.Refusals) == 0 {
 		limit = p.Timestamp
+	} else {
+		limit = max(limit, export.getLogged(groups[0].ID).Frontier) // An earlier refused run can have stored a lower T.
 	}
 	for _, group := range groups {
 		if source := p.findExactSource(group, export, limit); source.Kind != NoSource && limit != 0 {
@@ -167,7 +169,7 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 		if view.Groups[id].ExportState != topology.Exported {
 			continue
 		}
-		if view.FindRecoveryPoint(id) == nil && p.Timestamp < export.Frontier {
+		if p.Timestamp < export.getLogged(id).Frontier {
 			return "a witness has lost entries that it had reported, or a group had only just begun to export"
 		}
 		missingRegions := map[kv.RegionID]bool{}

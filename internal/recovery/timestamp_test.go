@@ -45,7 +45,7 @@ func (i *planInput) setLog(node kv.NodeID, group kv.GroupID, first, last uint64,
 
 func (i *planInput) storeTimestamp(timestamp hlc.Timestamp) {
 	for group := kv.GroupID(2); group <= 3; group++ {
-		i.view = i.view.Merge(&topology.RecoveryPoint{Group: group, Timestamp: timestamp, Required: i.Required})
+		i.view = i.view.Merge(&topology.RecoveryPoint{Group: group, Timestamp: timestamp, Required: i.Required, Frontier: i.Frontier})
 	}
 	i.Frontier, i.Required = 900, 800
 }
@@ -69,6 +69,7 @@ func TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses(t *testing.T) {
 		"stored timestamp":      {func(i *planInput) { i.storeTimestamp(95) }, 95, "", ""},
 		"stored above the logs": {func(i *planInput) { i.storeTimestamp(101) }, 100, "an earlier run", refused},
 		"frontier above T":      {func(i *planInput) { i.Frontier = 101 }, 100, "", "has lost entries"},
+		"stored below frontier": {func(i *planInput) { i.Frontier = 101; i.storeTimestamp(100) }, 100, "", "has lost entries"},
 		"group assigned later":  {func(i *planInput) { i.emptyThrough = map[kv.GroupID]hlc.Timestamp{2: 120} }, 120, "", ""},
 		"silent witness":        {func(i *planInput) { i.nodes, i.Region = i.nodes[:2], frontier.Region{} }, 70, "", "does not answer"},
 		"witness in a region that was recovered since": {func(i *planInput) {
@@ -105,5 +106,20 @@ func TestX2LongestLogMustReachItsEarlyWatermark(t *testing.T) {
 		if plan.chooseTimestamp(input.exportState); len(plan.Refusals) != refusalCount {
 			t.Errorf("ComputedAt = %d gives the refusals %q, expected %d", computedAt, plan.Refusals, refusalCount)
 		}
+	}
+}
+
+func TestS20GroupWithoutWitnessedLogsIsNotTakenForEmpty(t *testing.T) {
+	input := newPlanInput()
+	input.Required, input.emptyThrough = 5, map[kv.GroupID]hlc.Timestamp{2: 10}
+	for _, node := range input.nodes {
+		delete(node.Logs, 2)
+	}
+	for run := range 2 {
+		plan := RegionPlan{Region: 1, IsWholeRegion: true, groups: []kv.GroupID{2, 3}, nodes: input.nodes}
+		if plan.chooseTimestamp(input.exportState); len(plan.Refusals) == 0 || plan.Sources[2].Kind == EmptyGroup {
+			t.Errorf("run %d has the refusals %q and the source %+v", run, plan.Refusals, plan.Sources[2])
+		}
+		input.storeTimestamp(plan.Timestamp)
 	}
 }

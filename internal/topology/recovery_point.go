@@ -17,6 +17,8 @@ type RecoveryPoint struct {
 	DiscardedThrough hlc.Timestamp
 	// Required is the highest timestamp of the region that the global log depended on before this record.
 	Required hlc.Timestamp
+	// Frontier is the region's logged frontier before this record.
+	Frontier hlc.Timestamp
 }
 
 func (p *RecoveryPoint) GetKey() []byte             { return makeKey(kindRecoveryPoint, uint32(p.Group)) }
@@ -30,6 +32,7 @@ func (p *RecoveryPoint) Code(c *codec.Codec) {
 	codec.Int(c, &p.Timestamp)
 	codec.Int(c, &p.DiscardedThrough)
 	codec.Int(c, &p.Required)
+	codec.Int(c, &p.Frontier)
 }
 
 // FindRecoveryPoint returns the recovery point of group, or nil.

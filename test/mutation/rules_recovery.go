@@ -65,7 +65,7 @@ var recoveryMutations = []mutation{
 		"cmp.Compare(a.Since, b.Since)", "cmp.Compare(b.Since, a.Since)"},
 	{"recovery", "TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime", "placement/fence.go",
 		"append(slices.DeleteFunc(partition.Moves, isAbandoned), move)", "append(partition.Moves, move)"},
-	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "replication/maintenance.go",
+	{"recovery", "TestS20LastCopyWithoutWitnessesSurvivesARestart", "replication/maintenance.go",
 		"return g.member == nil &&", "return false &&"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "sql/copy_recovery.go",
 		"!catalog.IsSuperuser(s.settings.GetUser())", "false"},
