@@ -215,6 +215,7 @@ func TestS20LastCopyWithoutWitnessesSurvivesARestart(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{Regions: []string{"us-east", "eu-west"}}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, "CREATE TABLE notes (body text) WITH (home_region = 'eu-west')")
+		time.Sleep(15 * time.Second) // A new standby makes each checkpoint durable at once.
 		servertest.Execute(t, connection, "INSERT INTO notes VALUES ('kept')")
 		time.Sleep(2 * time.Second)
 		wipeAndRestart(t, cluster, 4, 5, 6)
