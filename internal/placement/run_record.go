@@ -18,7 +18,7 @@ const (
 // runRecord is the row of the global group that describes the latest run of a node.
 type runRecord struct {
 	run uint64
-	// stop is set once the run has stopped cleanly. previousStop is what the run consumed at its start.
+	// stop only names a process until the run has stopped cleanly. previousStop is what the run consumed at its start.
 	stop, previousStop replication.StopRecord
 }
 
@@ -29,11 +29,11 @@ func (r *runRecord) Code(c *codec.Codec) {
 }
 
 // RecordStart makes run, a random number, the latest run of this node. It returns the record of the
-// previous run's clean stop, if any, which no other run can then obtain. It is idempotent.
+// previous run, which no other run can then obtain. It is idempotent.
 func (c *Controller) RecordStart(ctx context.Context, run uint64) (previousStop replication.StopRecord, err error) {
 	err = c.updateRunRecord(ctx, c.Host.Node, func(record *runRecord) {
 		if record.run != run {
-			*record = runRecord{run: run, previousStop: record.stop}
+			*record = runRecord{run: run, stop: c.Replication.GetStartRecord(record.stop), previousStop: record.stop}
 		}
 		previousStop = record.previousStop
 	})

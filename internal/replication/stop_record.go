@@ -1,11 +1,22 @@
 package replication
 
-import "regionsql/internal/base/codec"
+import (
+	"math"
+	"slices"
+
+	"regionsql/internal/base/codec"
+)
 
 // A node that stops cleanly saves the end of its log in the global group, which proves its disk current
 // after a reboot, as a LogMarker does after a restart (S12). The proof holds only while the node has
 // acknowledged nothing since. So a recovered member of a regional group takes no part in Raft until the
 // record has been consumed. A member of the global group cannot wait for that, and never relies on a record.
+//
+// A copy of the disk can consume the record on another machine, while the original keeps a valid marker. So a start
+// replaces the record by one that names its process, and a log that lacks that process loses its marker's proof.
+
+// unknownSequence is the end of the log of a process that has not stopped with a proven disk. No log reaches it.
+const unknownSequence = math.MaxUint64
 
 // StopRecord is the end of a log at a clean stop. The zero value proves nothing.
 type StopRecord struct{ process, sequence uint64 }
@@ -42,13 +53,50 @@ func (m *Manager) StopCleanly() StopRecord {
 	m.lock()
 	defer m.mu.Unlock()
 	m.config.LogMarker.process.Or(markerHasStopRecord)
+	if m.provenProcess == 0 {
+		return StopRecord{uint64(m.process), unknownSequence}
+	}
 	return StopRecord{m.provenProcess, m.writer.durableSequence}
+}
+
+// GetStartRecord returns the record that replaces previous in the commit that consumes it.
+func (m *Manager) GetStartRecord(previous StopRecord) StopRecord {
+	m.lock()
+	defer m.mu.Unlock()
+	if m.isProofRefutedBy(previous) {
+		return StopRecord{previous.process, unknownSequence} // This process may end before ConsumeStopRecord.
+	}
+	return StopRecord{uint64(m.process), unknownSequence}
+}
+
+// isProofRefutedBy reports whether the disk counts as current, although record is from a process on another copy.
+func (m *Manager) isProofRefutedBy(record StopRecord) bool {
+	isRecorded := func(start processStart) bool { return uint64(start.process) == record.process }
+	return m.stopRecord == stopRecordPending && m.provenProcess != 0 && !m.isNewDisk &&
+		record.process != 0 && record.process != m.recoveredEnd.process && !slices.ContainsFunc(m.recentStarts, isRecorded)
+}
+
+// revokeProof makes the disk suspect, and restarts the checks of the members that await the stop record.
+func (m *Manager) revokeProof() {
+	m.config.Logger.Warn("this node has run from another copy of its disk, so the other voters must confirm this one")
+	m.provenProcess = 0
+	m.addDiskRecord()
+	m.updateMarker()
+	for _, g := range m.groups {
+		if member := g.member; member != nil && member.awaitsStopRecord() {
+			member.isVerified, member.leaderVoters = false, nil
+			clear(member.logEnds)
+		}
+	}
 }
 
 // ConsumeStopRecord takes the record, or the zero value, that this process has removed from the global group.
 func (m *Manager) ConsumeStopRecord(record StopRecord) {
 	m.lock()
 	defer m.mu.Unlock()
+	if m.isProofRefutedBy(record) {
+		m.revokeProof()
+	}
 	m.stopRecord = stopRecordAbsent
 	if record.isReachedBy(m.recoveredEnd) {
 		m.stopRecord = stopRecordMatched

@@ -53,6 +53,8 @@ type verification struct {
 	// reportedVoters merges the voters that those nodes named. minVoterCount is their smallest configuration.
 	reportedVoters voterReport
 	minVoterCount  int
+	// leaderVoters is the configuration of a leader that has reported a complete log.
+	leaderVoters []kv.NodeID
 	// copiedEnds holds the reports of outside_copies.go, which are awaited from startedAt.
 	copiedEnds map[kv.NodeID]logEnd
 	startedAt  time.Duration
@@ -122,11 +124,24 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 		m.reportedVoters.merge(reply.voters)
 		m.minVoterCount = min(m.minVoterCount, len(reply.voters.committedVoters))
 	}
-	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
 	m.logEnds[from.id] = reply.logEnd
 	if reply.isComplete {
+		m.leaderVoters = reply.voters.committedVoters
+	}
+	if m.isConfirmedByLeader() {
 		m.isVerified, m.verifiedAt = true, m.manager.now
 	}
+}
+
+// isConfirmedByLeader reports whether a leader's complete log suffices. A suspect disk may be a copy whose original
+// has a valid marker on another machine. So each quorum with that original needs a voter that has saved this process.
+func (m *member) isConfirmedByLeader() bool {
+	unresponsiveCount := len(slices.DeleteFunc(slices.Clone(m.leaderVoters), m.hasDiskCheckResult))
+	voterCount := len(m.leaderVoters)
+	if !slices.Contains(m.leaderVoters, getNode(m.id)) {
+		voterCount++ // The member may be promoted.
+	}
+	return len(m.leaderVoters) > 0 && (!m.isDiskSuspect() || voterCount >= 2*(unresponsiveCount+1))
 }
 
 func (m *member) hasDiskCheckResult(node kv.NodeID) bool {

@@ -59,11 +59,12 @@ func TestS12StopRecordIsConsumedOnce(t *testing.T) {
 				t.Errorf("run %d got the record %v and the error %v, expected %v", run, record, err, expected)
 			}
 		}
-		expectRecordAtStart(1, replication.StopRecord{})
+		running := controller.Replication.GetStartRecord(replication.StopRecord{})
+		expectRecordAtStart(1, running)
 		testutil.RequireNoError(t, controller.RecordStop(t.Context(), 1, 1, stop))
 		expectRecordAtStart(2, stop)
 		expectRecordAtStart(2, stop)                                               // A retry.
 		testutil.RequireNoError(t, controller.RecordStop(t.Context(), 1, 1, stop)) // A late duplicate.
-		expectRecordAtStart(3, replication.StopRecord{})
+		expectRecordAtStart(3, running)
 	})
 }

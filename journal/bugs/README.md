@@ -416,3 +416,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A repeated recovery certified zero loss that its first run had doubted](repeated-recovery-certifies-loss.md) | The recovery point keeps the frontier |
 | [A group without witnessed logs was recovered as empty](group-without-witnesses-taken-for-empty.md) | A refusal below the logged frontier |
 | [A schema change outlasted a cut again, and stored a row's values in every region](first-test-of-jobs.md) | A rollback after a minute; redacted errors |
+| [The original of a moved disk lost the commits of its copy](copy-on-another-machine.md) | A leader alone confirms no suspect disk; a start records its process |

@@ -45,5 +45,5 @@ In virtual time, with three nodes, C was stopped at 30 points around A's start o
 A voter now syncs a peer's new process before it answers (`TestS12VoterRemembersTheCopyOfADiskThatItHasConfirmed`). Of 14 runs from 600 to 750 ms, none then lost the row. A restarted voter joined about 40 ms later.
 
 From reading, A can still run on the other machine without C's answer in three ways. With `majority` there, nothing can be done. A leader that has a quorum without A confirms the disk alone, and C may stop
-before it hears from A. A stop record confirms it too, and the loss then needs all of A's other observers out of reach. Those two have fixes, which are not built or tested: the leader, or the commit that
+before it hears from A. A stop record confirms it too, and the loss then needs all of A's other observers out of reach. Those two have fixes, [since built](copy-on-another-machine.md). The first idea was this: the leader, or the commit that
 consumes the record, would log A's new process. "A copy of its last second" also has one, which [was rejected for its cost](persistent-marker.md).

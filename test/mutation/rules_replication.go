@@ -20,7 +20,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS12StopRecordProvesOnlyTheDiskThatStopped", "replication/stop_record.go",
 		"stopRecordMatched && !m.group.isGlobal()", "stopRecordMatched"},
 	{"server", "TestS12StopRecordIsConsumedOnce", "placement/run_record.go", "record.run == run", "true"},
-	{"server", "TestS12StopRecordIsConsumedOnce", "placement/run_record.go", "run: run,", "run: run, stop: record.stop,"},
+	{"server", "TestS12StopRecordIsConsumedOnce", "placement/run_record.go", "c.Replication.GetStartRecord(record.stop)", "record.stop"},
 	{"transport", "TestRelayedCallWithALostReplyMayHaveRun", "transport/relay.go", "status = relayUnanswered", "status = relayNotSent"},
 	{"storage/wal", "TestRecoveryStoresAFrameWhoseSyncFailed", "storage/wal/segment.go", "WriteAt(frame,", "WriteAt(frame[:0],"},
 	{"replication", "TestS3LeaseEndsBeforeAnElectionWhenClocksAreSlewed", "hlc/clock.go", "rateToleranceDivisor = 5", "rateToleranceDivisor = 50"},
