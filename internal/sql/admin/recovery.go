@@ -93,6 +93,9 @@ func addRecoveryCode(err error) error {
 
 func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
+	editor.OnLockWait = func() {
+		r.Report("Waiting for the catalog lock, which the schema changes of other sessions hold. Cancel those to proceed sooner.")
+	}
 	if r.catalog, r.layouts, err = editor.ListTables(ctx); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -27,6 +26,8 @@ type Command struct {
 	environment plan.Environment
 	// staged is the run that saved a schema.Change, or nil.
 	staged *statement
+	// unavailableTable is set once probeRows has timed out on it.
+	unavailableTable *schema.Table
 }
 
 func (m *Manager) newCommand(request *Request) *Command {
@@ -72,22 +73,24 @@ func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
 	s := c.newLockingStatement(ctx, txn)
 	s.editCatalog()
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
+	work, needsJob := s.rowWork, false
+	if work != nil {
+		s.ensurePartitions()
+		// This precedes the writes below, because txn commits after errProbeTimeout.
+		needsJob = s.IsImplicit && work.isOnline && pgerror.Must(c.probeRows(ctx, work.source))
+	}
 	s.createSerialRecords()
 	if s.runQuery != nil {
 		s.runQuery()
 	}
-	if work := s.rowWork; work != nil {
-		s.ensurePartitions()
-		ctx := kv.WithUnavailableTimeout(ctx, c.context.Timeouts.UnavailableTimeout)
-		if s.IsImplicit && work.isOnline && pgerror.Must(c.manager.hasRows(ctx, work.source)) {
-			s.editor.Revert()
-			s.editor.Put(work.source)
-			s.createJob()
-			c.staged = s
-		} else {
-			s.runRowWork()
-			s.recordFill()
-		}
+	if needsJob {
+		s.editor.Revert()
+		s.editor.Put(work.source)
+		s.createJob()
+		c.staged = s
+	} else if work != nil {
+		s.runRowWork()
+		s.recordFill()
 	}
 	s.save()
 	return s
@@ -118,15 +121,13 @@ func (c *Command) Run(ctx context.Context) error {
 		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil {
 			return err
 		}
+		if err := c.waitForRegions(ctx); err != nil {
+			return err
+		}
 		err := c.commitEdits(ctx, func(txn kv.Txn) *statement { return c.start(ctx, txn) })
-		if !errors.Is(err, errChangeInProgress) && (err != nil || c.staged == nil) {
+		if !needsUnlockedWait(err) && (err != nil || c.staged == nil) {
 			return err
 		}
 	}
 	return c.manager.config.Jobs.Await(ctx, c.staged.rowWork.source.Change.ID)
-}
-
-// rollBackChange removes the change changeID, unless it has ended, and fails its job.
-func (m *Manager) rollBackChange(ctx context.Context, oid schema.OID, changeID int64) error {
-	return m.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) { removeChange(editor, oid, changeID) })
 }

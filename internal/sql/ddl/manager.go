@@ -11,7 +11,6 @@ package ddl
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -129,7 +128,7 @@ func (m *Manager) Execute(request *Request) (*Result, error) {
 		}
 		s.checkDeferredRegionKeys()
 	})
-	if errors.Is(err, errChangeInProgress) && request.IsImplicit {
+	if needsUnlockedWait(err) && request.IsImplicit {
 		return &Result{Tag: GetTag(request.Statement), Unfinished: command}, nil
 	}
 	if err != nil {

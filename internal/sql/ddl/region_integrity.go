@@ -45,12 +45,15 @@ func (e *RegionEditor) RollBackChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Change != nil }) {
-		if err := e.manager.rollBackChange(ctx, relation.OID, relation.Change.ID); err != nil {
-			return err
-		}
+	hasChange := func(t *schema.Table) bool { return t.Change != nil }
+	if len(catalog.FilterTables(hasChange)) == 0 {
+		return nil
 	}
-	return nil
+	return e.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) {
+		for _, relation := range editor.FilterTables(hasChange) {
+			editor.Put(relation.CloneWithoutChange())
+		}
+	})
 }
 
 // integrityPass is one check of the entries in span, which belong to relation.

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"time"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/dml"
@@ -19,6 +22,26 @@ func (m *Manager) commitEdits(ctx context.Context, edit func(kv.Txn, *schema.Edi
 		editor := base.Edit()
 		edit(txn, editor)
 		pgerror.Raise(m.saveEdits(ctx, txn, base, editor))
+	})
+}
+
+// lockWaitReportInterval separates the calls of RegionEditor.OnLockWait.
+const lockWaitReportInterval = 5 * time.Second
+
+// commitEdits is Manager.commitEdits, with calls of e.OnLockWait until it has the catalog lock.
+func (e *RegionEditor) commitEdits(ctx context.Context, edit func(kv.Txn, *schema.Editor)) error {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	waitCtx, endWait := context.WithCancel(ctx)
+	defer endWait()
+	reporter.Go(func() {
+		for e.OnLockWait != nil && ctxtime.Sleep(waitCtx, lockWaitReportInterval) == nil {
+			e.OnLockWait()
+		}
+	})
+	return e.manager.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+		endWait()
+		edit(txn, editor)
 	})
 }
 
@@ -38,7 +61,7 @@ func (e *RegionEditor) PrepareForRecoveredRows(
 	if len(unrepaired) == 0 && len(serialIndexes) == 0 {
 		return nil
 	}
-	return e.manager.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+	return e.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
 		isUnrepaired := func(relation *schema.Table) bool { return slices.Contains(unrepaired, relation.OID) }
 		for _, relation := range editor.FilterTables(isUnrepaired) {
 			edited := cloneForRepair(relation)

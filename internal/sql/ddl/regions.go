@@ -29,6 +29,8 @@ type RegionEditor struct {
 	name    string
 	// Job, unless nil, is the job whose lease each change of the state checks. Drop requires it.
 	Job *jobs.Execution
+	// OnLockWait, unless nil, is called periodically, on another goroutine, while a recovery waits for the catalog lock.
+	OnLockWait func()
 }
 
 // NewRegionEditor returns the editor of region, which the topology must know.
