@@ -66,7 +66,7 @@ split its cluster with `--accept-data-loss` alone, after the printed warning. A 
 **The argument on sequences holds only for `setval` and `RESTART`.**
 
 - For `nextval` a fix exists. Reservations could stay within the skipped distance of the last position that every region has synced. That stops `nextval` only after 2^26 values in one cut, not in every cut:
-  22 minutes at 50,000 values a second, or 2,047 values of a `smallserial`. It trades promise 5 for uniqueness beyond k, and is not built. Nor is a larger skip for `bigint` columns.
+  22 minutes at 50,000 values a second, or 2,047 values of a `smallserial`. It trades promise 5 for uniqueness beyond k, and is not built. [A later entry](sequences-after-global-recovery.md) has the precise conflict, and a larger skip for `bigint`.
 - "No kept row has such a value" is false with `--accept-partial-transactions`, the only way in a cluster of one region. After 3,000 lost values of a `smallserial`, the check found no violation,
   and 953 values were then stored twice. It now reports a sequence that is behind the column that owns it (`TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows`).
   It does not advance the sequence, because an explicit key near the maximum would exhaust it. Sequences without an owner are not checked.

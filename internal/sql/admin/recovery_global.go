@@ -100,7 +100,8 @@ func (r *Recovery) runGlobalPlan(ctx context.Context, plan *recovery.GlobalPlan)
 func (r *Recovery) finishGlobalRecovery(ctx context.Context, fenceTime hlc.Timestamp, needsRepair bool) error {
 	sequences, err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fenceTime, needsRepair)
 	if err == nil && len(sequences) > 0 {
-		r.Report(fmt.Sprintf("These sequences have skipped 2^26 values, or a sixteenth of their remaining range: %s. "+
+		r.Report(fmt.Sprintf("These sequences have skipped a sixteenth of their remaining range, but at most 2^48 "+
+			"for bigint values and 2^26 for narrower ones: %s. "+
 			"If clients of the unreachable nodes have drawn further values, or run setval or RESTART, use setval.",
 			strings.Join(sequences, ", ")))
 	}

@@ -26,9 +26,11 @@ const (
 	maxCachedSequences = 1 << 16
 	// fetchCheckInterval is how often a wait for a block reads the global group under its statement's timeouts.
 	fetchCheckInterval = 500 * time.Millisecond
-	// SkipLostValues advances a sequence by maxSkippedDistance, which a column of type integer can still hold, but by
-	// at most its remaining range divided by skippedRangeDivisor.
-	maxSkippedDistance  = 1 << 26
+	// SkipLostValues advances a sequence by one of these distances, but by at most its remaining range divided by
+	// skippedRangeDivisor. The wide one takes 2^30 successive reservations of maxBlockSize, and is exact in a float64.
+	// A column of type integer can hold the narrow one.
+	wideSkipDistance    = 1 << 48
+	narrowSkipDistance  = 1 << 26
 	skippedRangeDivisor = 16
 )
 
@@ -235,13 +237,17 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 }
 
 // SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have had.
-func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
+// isNarrow states that its values must fit a type below bigint.
+func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, isNarrow bool) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
 	if err != nil {
 		return err
 	}
 	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
-		stepCount := maxSkippedDistance / sequence.Increment
+		stepCount := wideSkipDistance / sequence.Increment
+		if isNarrow {
+			stepCount = narrowSkipDistance / sequence.Increment
+		}
 		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
 		lastValue += stepCount * sequence.Increment
 	}

@@ -1,0 +1,24 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"regionsql/internal/server/servertest"
+)
+
+// With this increment, 100 values advance a sequence as far as 23 days of 50,000 values a second do.
+func TestS21BigintSequenceRepeatsNoValueOfALongCut(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE ascending INCREMENT 1000000000;
+			CREATE SEQUENCE descending INCREMENT -1000000000; CREATE SEQUENCE in_default; CREATE SEQUENCE owned;
+			CREATE TABLE items (a bigint DEFAULT nextval('ascending'), b int DEFAULT nextval('in_default'), c int, d serial, e bigserial)
+				WITH (locality = 'global');
+			ALTER SEQUENCE owned OWNED BY items.c`)
+		loseGlobalEntries(t, cluster, "SELECT nextval('ascending'), nextval('descending') FROM generate_series(1, 100)")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
+		servertest.Execute(t, connection, "INSERT INTO items (c) VALUES (nextval('owned'))")
+		expectTrue(t, connection, "SELECT nextval('descending') < -1e11",
+			"SELECT a > 1e11 AND b = 67108865 AND c = b AND d = b AND e = 281474976710657 FROM items")
+	})
+}
