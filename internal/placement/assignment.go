@@ -18,13 +18,10 @@ const (
 
 // waitForAssignment returns once the group id may get writes and move steps: every clock has passed the commit that
 // made it limit the frontier (X1). Whoever computes a frontier at or above a later timestamp therefore knows of the
-// group. Nothing waits for a group that does not limit the frontier (X6).
+// group. An unexported group waits for no witness (X6), only for the clocks to pass its creation.
 func (c *Controller) waitForAssignment(ctx context.Context, id kv.GroupID) error {
 	for start := time.Now(); ; {
 		view := c.Registry.Get()
-		if view.Groups[id].ExportState == topology.Unexported {
-			return nil
-		}
 		assignedAt, err := c.findAssignmentTime(view.Groups[id])
 		if err != nil {
 			return err
@@ -50,5 +47,6 @@ func (c *Controller) findAssignmentTime(group *topology.Group) (hlc.Timestamp, e
 	if err != nil || len(stored) == 0 {
 		return hlc.MaxTimestamp, err
 	}
-	return c.Host.GetExports().EmptyThrough[group.ID], nil
+	exports := c.Host.GetExports()
+	return max(exports.EmptyThrough[group.ID], exports.CreatedAt[group.ID]), nil
 }

@@ -107,10 +107,11 @@ func (e *exporter) commitChanges(ctx context.Context, records []topology.Record)
 	var startingGroups []kv.GroupID
 	for _, record := range records {
 		group := record.(*topology.Group)
-		if group.ExportState == topology.Exported && e.Registry.Get().Groups[group.ID].ExportState == topology.Unexported {
-			starting, startingGroups = append(starting, record), append(startingGroups, group.ID)
-		} else {
+		if group.ExportState != topology.Exported || e.Registry.Get().Groups[group.ID].ExportState != topology.Unexported {
 			others = append(others, record)
+		} else if exports := e.Host.GetExports(); exports.CreatedAt[group.ID] <= exports.Regions[group.Partition.Home].Frontier {
+			// A later group may run on replacement nodes. With k = 0 its commit would raise Required above the lost logs.
+			starting, startingGroups = append(starting, record), append(startingGroups, group.ID)
 		}
 	}
 	return errors.Join(e.commitGroups(ctx, others), e.commitGroups(ctx, starting, startingGroups...))

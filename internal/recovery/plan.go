@@ -125,7 +125,9 @@ func (p *RegionPlan) hasEarlierSurvivor(export exportState) bool {
 	for _, group := range p.groups {
 		lostAt = max(lostAt, p.nodes.findLongestSource(export.view.Groups[group]).CompleteThrough)
 	}
-	return slices.ContainsFunc(p.survivingGroups, func(group kv.GroupID) bool { return export.emptyThrough[group] <= lostAt })
+	return slices.ContainsFunc(p.survivingGroups, func(group kv.GroupID) bool {
+		return max(export.emptyThrough[group], export.createdAt[group]) <= lostAt
+	})
 }
 
 // completePlan adds what depends on the attempts and spans of the sources. It changes no replica.

@@ -16,8 +16,8 @@ import (
 type exportState struct {
 	frontier.Region
 	view *topology.Topology
-	// emptyThrough is frontier.State.EmptyThrough.
-	emptyThrough map[kv.GroupID]hlc.Timestamp
+	// emptyThrough and createdAt are those of frontier.State.
+	emptyThrough, createdAt map[kv.GroupID]hlc.Timestamp
 	// isDestroyed is set if a recovery of the global group has given up the region, whose logs may then have used lost
 	// global entries above Frontier.
 	isDestroyed     bool
@@ -27,7 +27,7 @@ type exportState struct {
 func newExportState(exports *frontier.State, view *topology.Topology, region kv.RegionID) exportState {
 	isInRegion := func(id kv.GroupID) bool { return view.Groups[id] != nil && view.Groups[id].Partition.Home == region }
 	return exportState{
-		exports.Regions[region], view, exports.EmptyThrough, slices.ContainsFunc(exports.LostGroups, isInRegion),
+		exports.Regions[region], view, exports.EmptyThrough, exports.CreatedAt, slices.ContainsFunc(exports.LostGroups, isInRegion),
 		exports.EarlyWatermarks,
 	}
 }

@@ -49,6 +49,9 @@ type State struct {
 	// the timestamp of the commit that ended that state, or hlc.MaxTimestamp before it. A group has no write or move
 	// step at or below it, and so counts as exported through it (X1).
 	EmptyThrough map[kv.GroupID]hlc.Timestamp
+	// CreatedAt has the timestamp of the creation of each other group, with the same bound on its writes. It lacks the
+	// groups of earlier formats, and has no effect on the frontier.
+	CreatedAt map[kv.GroupID]hlc.Timestamp
 	// LostGroups lists the groups of the regions that a recovery of the global group has left out, until they retire.
 	// Their logs above the frontier may depend on lost global entries.
 	LostGroups  []kv.GroupID
@@ -61,6 +64,7 @@ type State struct {
 func (s *State) Code(c *codec.Codec) {
 	s.Regions.Code(c)
 	codec.Map(c, &s.EmptyThrough, codec.Uint, codec.Int)
+	codec.Map(c, &s.CreatedAt, codec.Uint, codec.Int)
 	codec.Slice(c, &s.LostGroups, codec.Uint)
 	codec.Messages(c, &s.LostPeriods)
 	s.EarlyWatermarks.Code(c)
@@ -86,8 +90,10 @@ func (s *State) UpdateRegions(changed Regions) *State {
 func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *State {
 	next := *s
 	next.EmptyThrough = maps.Collect(maps.All(s.EmptyThrough))
+	next.CreatedAt = maps.Collect(maps.All(s.CreatedAt))
 	switch {
 	case len(group.Voters) == 0:
+		delete(next.CreatedAt, group.ID)
 		delete(next.EmptyThrough, group.ID)
 		next.EarlyWatermarks = maps.Clone(s.EarlyWatermarks)
 		delete(next.EarlyWatermarks, group.ID)
@@ -96,6 +102,8 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 		next.EmptyThrough[group.ID] = hlc.MaxTimestamp
 	case s.EmptyThrough[group.ID] == hlc.MaxTimestamp:
 		next.EmptyThrough[group.ID] = timestamp
+	case group.Version == 1:
+		next.CreatedAt[group.ID] = timestamp
 	}
 	return &next
 }

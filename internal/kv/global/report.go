@@ -76,6 +76,9 @@ func (m *Machine) ReceiveReport(report *Report) {
 func (m *Machine) logExportedWatermarks(view *topology.Topology) {
 	gate, admitted := &m.leadership.gate, replica.Watermarks{}
 	for id, waiting := range gate.watermarks {
+		if m.followsUnreportedGroup(view, view.Groups[id]) {
+			continue
+		}
 		status := gate.admitWatermark(view, view.Groups[id], waiting.ComputedAt)
 		if status == protocol.OK {
 			admitted[id] = waiting.Resolved
@@ -87,6 +90,21 @@ func (m *Machine) logExportedWatermarks(view *topology.Topology) {
 	if len(admitted) > 0 {
 		m.AppendCommand(&Report{Resolved: admitted})
 	}
+}
+
+// followsUnreportedGroup reports whether group was created after the last watermark of an exported group of its region.
+// That one may be lost. With k = 0, a watermark of group would then raise Required above the end of the lost log.
+func (m *Machine) followsUnreportedGroup(view *topology.Topology, group *topology.Group) bool {
+	if group == nil || m.exports.CreatedAt[group.ID] <= m.leadership.gate.regions[group.Partition.Home].Frontier {
+		return false
+	}
+	for id, other := range view.Groups {
+		if other.Partition.Home == group.Partition.Home && other.ExportState == topology.Exported && len(other.Voters) > 0 &&
+			max(m.resolved[id], m.exports.CreatedAt[id]) < m.exports.CreatedAt[group.ID] {
+			return true
+		}
+	}
+	return false
 }
 
 // admitWatermark is checkDependency for a watermark of group, followed after OK by recordDependency.
