@@ -17,6 +17,8 @@ const eagerCheckpointDuration = 4 * protocol.FlushDelay
 type checkpointer struct {
 	*Controller
 	changes map[kv.GroupID]exportChange
+	// flushed, unless nil, is closed once the last flush that runRound started has ended.
+	flushed <-chan struct{}
 }
 
 // exportChange holds the standbys and witnesses of a group, and when this node first saw them.
@@ -46,8 +48,18 @@ func (c *checkpointer) runRound(context.Context) (err error) {
 			needsFlush = needsFlush || stored.Index > store.DurableIndex()
 		}
 	}
-	if needsFlush {
-		_, err = c.Host.Engine.StartFlush()
+	// Each flush queues a memtable, so flushes that outpace the disk would stall all writes to the store.
+	if needsFlush && !c.isFlushing() {
+		c.flushed, err = c.Host.Engine.StartFlush()
 	}
 	return err
+}
+
+func (c *checkpointer) isFlushing() bool {
+	select {
+	case <-c.flushed:
+		return false
+	default:
+		return c.flushed != nil
+	}
 }
