@@ -17,6 +17,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/replication"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/topology"
@@ -376,7 +377,7 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 // global voters then has an absent or a restarted one.
 func (r *lossRun) recordRestart(node int) {
 	r.restartedNodes = append(r.restartedNodes, node)
-	voters := r.servers.GetServer(r.getOperatorNode()).Placement().Registry.Get().Groups[kv.GlobalGroup].Voters
+	voters := r.listGlobalVoters()
 	undisturbed := slices.DeleteFunc(slices.Clone(voters), func(voter kv.NodeID) bool {
 		return slices.Contains(r.lostNodes, int(voter)) || slices.Contains(r.restartedNodes, int(voter))
 	})
@@ -387,6 +388,19 @@ func (r *lossRun) recordRestart(node int) {
 		}
 		r.survivorsCommitSince = time.Time{}
 	}
+}
+
+// listGlobalVoters returns the Raft configuration of a surviving leader, if there is one. The topology already names
+// the replacements that are still learners.
+func (r *lossRun) listGlobalVoters() []kv.NodeID {
+	for _, id := range r.servers.ListNodes(r.regions[len(r.lostRegions):]...) {
+		for _, status := range r.servers.GetServer(id).Placement().Replication.GetStatus() {
+			if status.Group == kv.GlobalGroup && status.Role == replication.RoleLeader {
+				return status.Voters
+			}
+		}
+	}
+	return r.servers.GetServer(r.getOperatorNode()).Placement().Registry.Get().Groups[kv.GlobalGroup].Voters
 }
 
 // recoverGlobalAfterPowerLoss allows no loss, since a quorum of the global voters still has its disks. The group stops
