@@ -1,0 +1,32 @@
+# Acceptance tests of region loss
+
+`TestPermanentLoss` used to allow as many partial transactions as the recovery had counted. It now allows none within `tolerated_losses`, and no lost
+global or region-durable commit. `regionsql sim region-loss` checks the same with the shop on real processes. A model that wrote none of the recovery wrote both.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `TestPermanentLoss`, seeds 1 to 100 | 058fad8d | 8 failed |
+| `TestRegionLossUnderTheShop`, seeds 1 to 40 | 058fad8d | All passed |
+| `sim region-loss`, seeds 1 to 3 | 058fad8d | All passed |
+| `TestPermanentLoss`, 652 seeds | b22d723d and 2a8359db | 3 failed |
+| `TestSimulation`, 200 seeds with the shop | b7cff151 | 3 hung |
+
+## Bugs of the system
+
+- Seven of the first eight failures followed a global recovery. With a small memory budget a commit of the topology became a bulk transaction, which the
+  global state machine does not inspect. The recovered region stayed marked as destroyed, and a repeated command recovered it again. 1e693f92 fixed that.
+- The three hangs had one cause. A new standby started a flush in each round of placement, whether or not the last had ended. With a stalled store, those
+  flushes queued memtables until Pebble stalled all writes. It holds a mutex meanwhile, which stops virtual time; on a slow disk it would have stalled the node.
+  A standby now has one flush in progress. The three default seeds had passed.
+
+## Mistakes in the tests
+
+- Seed 44 expected a global recovery to succeed while nodes of a running region were unreachable. The refusal is right, since no survivor can prove that they
+  were off. The test now passes `--accept-partial-transactions` there, and still allows no partial transaction and no index repair.
+- Seeds 32 and 47 lost two of four nodes and no quorum. The new bound on the recovery's timestamp was applied although there was none.
+- Seed 264 rebooted a global voter while three were lost and their replacements were still learners. The test allows the resulting outage (S12), but
+  counted the voters of the topology. It now counts those of the leader's Raft configuration.
+- The check that no index needs a repair had become vacuous, because a whole recovery runs none. A second model noticed. The test now repeats the command.
+- The first version of `sim region-loss` required `Zero loss is certified`. A witness that was cut off while its group was created has no log, so the recovery
+  rightly withholds that. The check of every acknowledged order remains.
+- Witnesses made most nodes peers of one another, so no case of `TestS2StepsLeaveNoReadStale` needed a neighbour's spread any more. Its mutation showed that.
