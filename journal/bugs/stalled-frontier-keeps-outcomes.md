@@ -18,3 +18,7 @@ commits a second, a checkpoint has 190 MB after ten minutes.
 An early watermark is queued only while an older one of its group is waiting, so a current frontier adds nothing to the global log.
 
 **Tests.** `TestCheckpointsDoNotGrowWhileTheFrontierIsStalled`, `TestX2EarlyWatermarkWaitsForItsGroupAndForTheFlush` and `TestX2LongestLogMustReachItsEarlyWatermark`.
+
+**A hole in the first fix.** A second model found by reading that the delayed report of a former leader could replace a logged early watermark with an older one.
+The recovery of a single group would then accept a log that lacks a commit whose outcome another group had dropped. Both fields now only rise
+(`TestDelayedReportLowersNoEarlyWatermark`). The loss itself was not reproduced.

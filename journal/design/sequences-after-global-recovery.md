@@ -35,3 +35,8 @@ A larger increment shortens that in proportion. Values stay below 2^53, and so e
 A sequence that feeds an `integer` or `smallint` column keeps the skip of 2^26, since a larger one would fail every insert. A lost `setval` or `RESTART` can still put the lost values anywhere.
 
 **Test.** `TestS21BigintSequenceRepeatsNoValueOfALongCut`.
+
+## Check by a second model
+
+The argument holds for ranges that can be exhausted. Two cases have fixes that are not built. The skip of 2^48 is divided by the increment, so `INCREMENT 2^30` skips
+only 2^18 values; it could count steps instead. And `setval` and `RESTART` could wait for every region, without stopping `nextval`.

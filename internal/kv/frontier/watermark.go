@@ -34,10 +34,12 @@ type Watermarks map[kv.GroupID]Watermark
 // Code implements codec.Message.
 func (w *Watermarks) Code(c *codec.Codec) { codec.Map(c, w, codec.Uint, codec.Nested) }
 
-// Merge returns a copy of w with the entries of changed.
+// Merge returns a copy of w raised to the entries of changed. The delayed report of a former leader lowers nothing.
 func (w Watermarks) Merge(changed Watermarks) Watermarks {
 	merged := maps.Collect(maps.All(w))
-	maps.Copy(merged, changed)
+	for group, next := range changed {
+		merged[group] = Watermark{max(w[group].Resolved, next.Resolved), max(w[group].ComputedAt, next.ComputedAt)}
+	}
 	return merged
 }
 
