@@ -10,6 +10,10 @@ global or region-durable commit. `regionsql sim region-loss` checks the same wit
 | `sim region-loss`, seeds 1 to 3 | 058fad8d | All passed |
 | `TestPermanentLoss`, 652 seeds | b22d723d and 2a8359db | 3 failed |
 | `TestSimulation`, 200 seeds with the shop | b7cff151 | 3 hung |
+| `sim region-loss`, 19 runs at 100 checkouts a second | 943865ff | 18 passed |
+
+In the other run, at a load average of 120, the query of `regionsql.ranges` that chooses a standby exceeded its 5 s beside a move and a rewrite. The run ended before
+its recovery. The cause is unknown.
 
 ## Bugs of the system
 

@@ -5,7 +5,7 @@ var witnessMutations = []mutation{
 		"max(g.syncedIndex, g.appliedIndex)", "g.feed.GetLastIndex()"},
 	{"replication", "TestX4RestartedNodeHasEveryGlobalEntryThatItApplied", "replication/reconcile.go",
 		"g.restoreGlobalEntries(&synced, log)", "_ = synced"},
-	{"replication", "TestWitnessReportsOnlyWhatItHasSynced", "replication/witness/writer.go",
+	{"replication/witness", "TestReportOmitsEntriesThatArriveDuringItsSync", "replication/witness/writer.go",
 		"log.synced.getProgress()", "log.accepted.getProgress()"},
 	{"replication", "TestWitnessReleasesOnlyWhatTheStandbyHasMadeDurable", "replication/witness.go",
 		"g.durableIndex", "g.appliedIndex"},
