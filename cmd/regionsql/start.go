@@ -158,6 +158,9 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	config.PersistentMarkers = server.MarkerFiles{}
 	config.OtherLogMarkers = server.OpenOtherLogMarkers(config.DataDirectory)
 	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {
+		config.WitnessMarker, err = server.OpenWitnessMarker(config.DataDirectory)
+	}
+	if err == nil {
 		config.ClockMarker, err = server.OpenClockMarker(config.DataDirectory)
 		config.ReadUptime = server.ReadUptime
 	}

@@ -36,6 +36,8 @@ type nodeState struct {
 	Replicas map[kv.GroupID]replicaState
 	// Logs describes the regional logs that the node has as a witness.
 	Logs map[kv.GroupID]witness.LogState
+	// SuspectThrough bounds the closed timestamps that the node may have reported, and that Logs lacks.
+	SuspectThrough hlc.Timestamp
 }
 
 type replicaState struct {
@@ -56,7 +58,7 @@ func (s *Service) describeNode() nodeState {
 	rows := s.Host.DescribeRows()
 	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[kv.GroupID]replicaState{}}
 	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[kv.GlobalGroup]}
-	state.Logs = s.Replication.DescribeWitnessedLogs()
+	state.Logs, state.SuspectThrough = s.Replication.DescribeWitnessedLogs(), s.Replication.GetWitnessSuspectThrough()
 	for group, log := range logs {
 		checkpoint, _ := s.Host.DescribeCheckpoint(group) // An unreadable one is no source.
 		state.Replicas[group] = replicaState{log, rows[group], checkpoint}

@@ -180,11 +180,11 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 				return fmt.Sprintf("node %d, a witness of group %d, does not answer", witness, id)
 			}
 			// The replacement of a lost node copies its log from the other witnesses.
-			if isLost || node.getWitnessedClosed(id) == 0 || p.wasRecoveredSince(view, region) {
+			if isLost || node.getWitnessedClosed(id) == 0 || node.SuspectThrough > p.Timestamp || p.wasRecoveredSince(view, region) {
 				missingRegions[region] = true
 			}
 			if len(missingRegions) >= lossCount {
-				return fmt.Sprintf("node %d may have lost its log of group %d", witness, id)
+				return fmt.Sprintf("node %d may have lost its log of group %d, or the end of it", witness, id)
 			}
 		}
 	}

@@ -72,6 +72,8 @@ func TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses(t *testing.T) {
 		"stored below frontier": {func(i *planInput) { i.Frontier = 101; i.storeTimestamp(100) }, 100, "", "has lost entries"},
 		"group assigned later":  {func(i *planInput) { i.emptyThrough = map[kv.GroupID]hlc.Timestamp{2: 120} }, 120, "", ""},
 		"silent witness":        {func(i *planInput) { i.nodes, i.Region = i.nodes[:2], frontier.Region{} }, 70, "", "does not answer"},
+		"witness suspect at T":  {func(i *planInput) { i.nodes[1].SuspectThrough = 100 }, 100, "", ""},
+		"suspect above T":       {func(i *planInput) { i.nodes[1].SuspectThrough = 101 }, 100, "", "node 2 may have lost"},
 		"witness in a region that was recovered since": {func(i *planInput) {
 			i.view = i.view.Merge(&topology.Group{ID: 9, Partition: kv.Partition{Home: 3}}, &topology.GroupFence{Group: 9, Time: 500})
 		}, 100, "", "node 2 may have lost"},

@@ -86,8 +86,8 @@ func startLoopbackRegion(b *testing.B) (leaders []*latencyMachine) {
 		engine, err := storage.Open(storage.Options{})
 		c.requireNoError(err)
 		manager, err := Open(Config{
-			WitnessDirectory: b.TempDir(),
-			Node:             id, Clock: clock, Transport: network, Engine: engine, Logger: slog.New(slog.DiscardHandler),
+			WitnessDirectory: b.TempDir(), WitnessMarker: new(WitnessMarker),
+			Node: id, Clock: clock, Transport: network, Engine: engine, Logger: slog.New(slog.DiscardHandler),
 			FS: vfs.Default, Directory: b.TempDir(), LogMarker: new(LogMarker), OnStorageError: func(err error) { b.Error(err) },
 			GetQueueDelay: network.GetQueueDelay,
 			OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {

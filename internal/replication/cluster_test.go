@@ -48,6 +48,7 @@ type testNode struct {
 	disk             *vfs.MemFS
 	skew             time.Duration
 	marker           LogMarker // survives crash, but not reboot
+	witnessMarker    WitnessMarker
 	otherMarkers     []*LogMarker
 	savedMarkers     testPersistentMarkers
 	diskCheck        DiskCheck
@@ -144,8 +145,8 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		WitnessDirectory: "/witness",
-		LogMarker:        &n.marker, OtherLogMarkers: n.otherMarkers, PersistentMarkers: &n.savedMarkers,
+		WitnessDirectory: "/witness", WitnessMarker: &n.witnessMarker,
+		LogMarker: &n.marker, OtherLogMarkers: n.otherMarkers, PersistentMarkers: &n.savedMarkers,
 		DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
@@ -215,7 +216,7 @@ func (c *cluster) crash(ids ...kv.NodeID) {
 func (c *cluster) reboot(ids ...kv.NodeID) {
 	c.crash(ids...)
 	for _, id := range ids {
-		c.nodes[id].marker = LogMarker{}
+		c.nodes[id].marker, c.nodes[id].witnessMarker = LogMarker{}, WitnessMarker{}
 	}
 }
 

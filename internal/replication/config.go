@@ -39,6 +39,8 @@ type Config struct {
 	LogMarker *LogMarker
 	// OtherLogMarkers are those of the machine's other data directories, some of which may be copies of this one.
 	OtherLogMarkers []*LogMarker
+	// WitnessMarker has the lifetime of LogMarker. It must not be nil.
+	WitnessMarker *WitnessMarker
 	// PersistentMarkers may be nil.
 	PersistentMarkers PersistentMarkers
 	DiskCheck         DiskCheck

@@ -101,6 +101,7 @@ func Open(config Config) (*Manager, error) {
 		err = fmt.Errorf("open the witnessed logs in %s: %w", config.WitnessDirectory, err)
 		return nil, errors.Join(err, m.writer.log.Close())
 	}
+	m.compareWitnessMarker()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.closeLog = sync.OnceValue(func() error { return errors.Join(m.writer.log.Close(), m.witnessStore.Close()) })
 	var err error

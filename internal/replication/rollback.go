@@ -155,6 +155,7 @@ func (m *Manager) exchangeDiskChecks(t tick) {
 			m.sendAcceptance(m.getPeer(node))
 		}
 		m.maybeProveDisk()
+		m.maybeBoundWitnessSuspicion()
 	}
 	if t.crosses(progressSaveInterval) {
 		m.addProgressRecords()
@@ -209,6 +210,7 @@ func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
 func (m *Manager) drawDiskIdentity() {
 	m.disk, m.process, m.isNewDisk = drawIdentity(), drawIdentity(), true
 	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
+	m.config.WitnessMarker.revokeProof()
 }
 
 func (m *Manager) addDiskRecord() {

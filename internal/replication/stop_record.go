@@ -80,6 +80,7 @@ func (m *Manager) isProofRefutedBy(record StopRecord) bool {
 func (m *Manager) revokeProof() {
 	m.config.Logger.Warn("this node has run from another copy of its disk, so the other voters must confirm this one")
 	m.provenProcess = 0
+	m.config.WitnessMarker.revokeProof()
 	m.addDiskRecord()
 	m.updateMarker()
 	for _, g := range m.groups {

@@ -40,7 +40,7 @@ func (m *Manager) GetWitnessStatistics() witness.Statistics { return m.witnessSt
 
 // openWitnessStore sets a corrupt store aside. Its entries are committed, so other nodes have them.
 func (m *Manager) openWitnessStore() (err error) {
-	options := witness.Options{OnSync: m.handleWitnessSync, Log: wal.Options{
+	options := witness.Options{OnSync: m.handleWitnessSync, RecordSequence: m.config.WitnessMarker.sequence.Store, Log: wal.Options{
 		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.WitnessDirectory,
 		SegmentSize: min(cmp.Or(m.config.SegmentSize, wal.DefaultSegmentSize), maxWitnessSegmentSize),
 	}}

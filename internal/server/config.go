@@ -55,6 +55,8 @@ type Config struct {
 	LogMarker *replication.LogMarker
 	// OtherLogMarkers comes from OpenOtherLogMarkers.
 	OtherLogMarkers []*replication.LogMarker
+	// WitnessMarker comes from OpenWitnessMarker. Without one, every start counts as a reboot.
+	WitnessMarker *replication.WitnessMarker
 	// PersistentMarkers, unless nil, is MarkerFiles.
 	PersistentMarkers replication.PersistentMarkers
 	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
@@ -77,6 +79,7 @@ func (c *Config) applyDefaults() {
 	c.Clock = cmp.Or(c.Clock, hlc.NewClock(DefaultMaxClockOffset))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.LogMarker = cmp.Or(c.LogMarker, new(replication.LogMarker))
+	c.WitnessMarker = cmp.Or(c.WitnessMarker, new(replication.WitnessMarker))
 	if c.ReadUptime == nil {
 		c.ReadUptime = func() time.Duration { return time.Since(time.Unix(1, 0)) } // A boot time of zero means none.
 	}

@@ -183,8 +183,8 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 	l.replication, err = replication.Open(replication.Config{
 		Node: self.node, Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
-		WitnessDirectory: n.getPath(witnessDirectory),
-		LogMarker:        n.LogMarker, OtherLogMarkers: n.OtherLogMarkers, DiskCheck: n.DiskCheck,
+		WitnessDirectory: n.getPath(witnessDirectory), WitnessMarker: n.WitnessMarker,
+		LogMarker: n.LogMarker, OtherLogMarkers: n.OtherLogMarkers, DiskCheck: n.DiskCheck,
 		PersistentMarkers: n.PersistentMarkers, UsesStopRecords: true, MeasureDisk: n.measureReserve,
 		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {

@@ -18,7 +18,7 @@ const (
 	// sharedMemoryDirectory survives a process but not a reboot, and is part of no disk snapshot.
 	sharedMemoryDirectory = "/dev/shm"
 	tmpfsMagic            = 0x01021994
-	// A marker file holds a replication.LogMarker or an hlc.ClockMarker, followed by the path of its data directory.
+	// A marker file holds a LogMarker, a WitnessMarker or a ClockMarker, followed by the path of its data directory.
 	markerBytes = int(unsafe.Sizeof(replication.LogMarker{}))
 )
 
@@ -54,6 +54,12 @@ func OpenOtherLogMarkers(dataDirectory string) (markers []*replication.LogMarker
 		_ = file.Close()
 	}
 	return markers
+}
+
+// OpenWitnessMarker is OpenLogMarker for the marker of the witnessed logs.
+func OpenWitnessMarker(dataDirectory string) (*replication.WitnessMarker, error) {
+	mapping, err := mapMarker(dataDirectory, ".witness")
+	return (*replication.WitnessMarker)(mapping), err
 }
 
 // OpenClockMarker is OpenLogMarker for the marker of the clock.

@@ -24,4 +24,8 @@ var witnessMutations = []mutation{
 		"end.index < committed.index", "false"},
 	{"replication", "TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes", "replication/outside_copies.go",
 		"end.term < committed.term", "false"},
+	{"recovery", "TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses", "recovery/timestamp.go",
+		"node.SuspectThrough > p.Timestamp", "false"},
+	{"recovery", "TestS20ZeroLossIsCertifiedOnlyIfTheDiskOfARestartedWitnessIsCurrent", "replication/witness_marker.go",
+		"k.suspectThrough.Store(0)", ""},
 }

@@ -30,6 +30,8 @@ type Options struct {
 	Log wal.Options
 	// OnSync is called by RunWriter after each sync, without any lock. It must not retain its argument.
 	OnSync func([]Progress)
+	// RecordSequence, unless nil, receives the number of each synced frame before anything exposes its content.
+	RecordSequence func(uint64)
 }
 
 // Store holds the witnessed logs of one node. Only RunWriter, Read and Compact wait for the disk.

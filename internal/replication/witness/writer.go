@@ -103,6 +103,13 @@ func (s *Store) MeasureStall() time.Duration {
 	return time.Since(s.syncStartedAt)
 }
 
+// GetSyncedSequence returns the number of the last synced frame.
+func (s *Store) GetSyncedSequence() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.syncedSequence
+}
+
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() Statistics {
 	s.mu.Lock()
@@ -125,6 +132,9 @@ func (s *Store) RunWriter() error {
 		}
 		if err := s.file.Append(f.payload); err != nil {
 			return err
+		}
+		if s.options.RecordSequence != nil {
+			s.options.RecordSequence(s.file.GetLastSequence())
 		}
 		if s.finishFrame(&f); len(f.progress) > 0 {
 			s.options.OnSync(f.progress)

@@ -75,11 +75,12 @@ type Cluster struct {
 }
 
 type node struct {
-	region, zone string
-	skew         time.Duration
-	disk         *vfs.MemFS
-	marker       replication.LogMarker
-	clockMarker  hlc.ClockMarker
+	region, zone  string
+	skew          time.Duration
+	disk          *vfs.MemFS
+	marker        replication.LogMarker
+	witnessMarker replication.WitnessMarker
+	clockMarker   hlc.ClockMarker
 }
 
 // Start returns an initialized cluster whose nodes are all ready. It stops when the test ends.
@@ -200,7 +201,8 @@ func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
 		JoinAddresses: c.listAddresses(), LogSegmentBytes: logSegmentBytes,
 		Clock:   hlc.NewClock(c.MaxClockOffset),
 		Network: c.Network.Host(host), ClientNetwork: c.Network.Host(host), FS: node.disk, LogMarker: &node.marker,
-		ClockMarker: &node.clockMarker,
+		WitnessMarker: &node.witnessMarker,
+		ClockMarker:   &node.clockMarker,
 	}
 	config.Clock.SetSkew(node.skew)
 	var level slog.Level

@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"regionsql/internal/hlc"
+)
+
+// WitnessMarker is the LogMarker of the witnessed logs, which have their own write-ahead log. Peers cannot prove those
+// current, because a report may have reached only a region that is then destroyed (S20).
+type WitnessMarker struct {
+	// sequence is the last synced frame.
+	sequence atomic.Uint64
+	// suspectThrough is the result of GetWitnessSuspectThrough, or zero while that is unbounded.
+	suspectThrough atomic.Int64
+}
+
+// revokeProof records that the witnessed logs may lack anything that this node has reported so far.
+func (k *WitnessMarker) revokeProof() { k.suspectThrough.Store(0) }
+
+// GetWitnessSuspectThrough returns an upper bound of the closed timestamps that this node may have reported as a
+// witness, and then lost with its disk.
+func (m *Manager) GetWitnessSuspectThrough() hlc.Timestamp {
+	return cmp.Or(hlc.Timestamp(m.config.WitnessMarker.suspectThrough.Load()), hlc.MaxTimestamp)
+}
+
+// compareWitnessMarker must follow recoverLog, and precede the first sync of the witnessed logs.
+func (m *Manager) compareWitnessMarker() {
+	marker, lastSequence := m.config.WitnessMarker, m.witnessStore.GetSyncedSequence()
+	if m.provenProcess == 0 || lastSequence < marker.sequence.Load() {
+		marker.revokeProof()
+	}
+	marker.sequence.Store(lastSequence)
+}
+
+// maybeBoundWitnessSuspicion relies on S2: no regional leader has closed a timestamp over MaxOffset ahead of this clock.
+func (m *Manager) maybeBoundWitnessSuspicion() {
+	marker, clock := m.config.WitnessMarker, m.config.Clock
+	if marker.suspectThrough.Load() == 0 && clock.IsAnchored() && clock.IsTrusted() {
+		marker.suspectThrough.Store(int64(clock.Physical().Add(clock.MaxOffset())))
+	}
+}
