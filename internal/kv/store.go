@@ -108,6 +108,10 @@ type SchemaUser interface {
 
 // StatementOptions apply until the next BeginStatement.
 type StatementOptions struct {
+	// Snapshot is established by the statement's first read, which is normally GetSchemaVersion.
+	Snapshot SnapshotRequirement
+	// Locks also applies to the later statements of the transaction, unless they require more.
+	Locks LockRequirement
 	// MaxStaleness, if positive, lets reads lag by that much. A transaction has one snapshot, so
 	// it has no effect after a fresh read, and a later fresh read or write revalidates stale reads.
 	MaxStaleness time.Duration
@@ -118,7 +122,7 @@ type StatementOptions struct {
 	// the global log to resume, or has no anchored clock (S24). Logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool
 	// ChecksSchemaUse promises a call of Txn.CheckSchemaUse after this statement and each later one, and needs a
-	// SchemaUser. RefreshSnapshot may then defer its move although the schema has changed.
+	// SchemaUser. A RefreshedSnapshot may then defer its move although the schema has changed.
 	ChecksSchemaUse bool
 	// UnavailableTimeout bounds the sum of the waits for unreachable or lagging replicas (58R01). Zero is 5 s.
 	UnavailableTimeout time.Duration
@@ -217,10 +221,6 @@ type Txn interface {
 	// PrefersEscrow reports whether an update of key should try Add before an exclusive lock. One without an
 	// increment only joins an earlier Add, because applications use such updates to lock a row.
 	PrefersEscrow(key []byte, hasIncrement bool) bool
-	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
-	// Only a fault or a change of leader then ends one early, and the commit fails with 40001 if one was lost.
-	// Without writes, that check costs a round trip.
-	RequireLocks()
 	// RequireExport says that the transaction publishes the result of other transactions or move steps in region: those
 	// from the timestamp since until this call. Its commit waits until they would survive the loss of region (X2). It
 	// fails with 58R01 if that takes too long, or if a recovery has discarded a part of that period (X5). A since of
@@ -233,9 +233,6 @@ type Txn interface {
 	// AwaitDurableReads waits until what the transaction has read would survive the loss of its regions. It ignores rows
 	// that no frontier covers, and bounded-stale reads, which a cut-off region must serve.
 	AwaitDurableReads(ctx context.Context) error
-	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
-	// That ends with the first lock on a hot row, whose other writers such a wait would stop.
-	ExcludeHolds()
 	// ExemptFromBudget rules out 53400 for the following locks, because the client has no way to avoid them.
 	ExemptFromBudget()
 	// MaybeForward returns the *ForwardError that a lock on key would. After nil, the transaction stays here.
@@ -250,35 +247,17 @@ type Txn interface {
 	// SetVisibleWrites makes the reads of the current statement see the writes before position, as a statement
 	// that is nested in it needs. It returns the previous position. A restart still discards the whole statement.
 	SetVisibleWrites(position Savepoint) (previous Savepoint)
-	// FixSnapshot waits at most the clock bound, after which no unlocked read moves the snapshot.
-	// Call it before the client sees a part of an unfinished statement's output.
-	FixSnapshot(ctx context.Context) error
-	// FixFreshSnapshot is FixSnapshot for a statement without a staleness bound. It fails with 40001 if an earlier
-	// bounded-stale read may have missed an acknowledged commit.
-	FixFreshSnapshot(ctx context.Context) error
-	// ExcludeLaterCommits follows FixSnapshot, which may move the snapshot into the future. It waits at most twice the
-	// clock bound, until every commit that starts afterwards is above the snapshot.
-	ExcludeLaterCommits(ctx context.Context) error
-	// DelayRangeMoves makes range moves wait for the transaction as for one with an old snapshot, and moves the snapshot
-	// past those that it is too late to delay. Call it in the first statement, before FixSnapshot.
-	DelayRangeMoves(ctx context.Context) error
-	// PinSnapshot is FixSnapshot, but also waits until the global log has pinned the snapshot, which then outlasts a
-	// pause or cut of this node. It fails with 40001 if the pin is late. Call it in the first statement.
-	PinSnapshot(ctx context.Context) error
+	// RequireSnapshot establishes a requirement that has arisen since BeginStatement.
+	RequireSnapshot(ctx context.Context, requirement SnapshotRequirement) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.
 	StopLockingReads()
-	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been
-	// acknowledged so far. Moving the snapshot fails with 40001 if an earlier read has changed. So a transaction that
-	// has only read defers the move, in that case or if it has a ReadView, until a read would differ.
-	RefreshSnapshot(ctx context.Context) error
-	// CompleteRefresh makes the move that RefreshSnapshot has deferred, if any.
-	CompleteRefresh(ctx context.Context) error
-	// CheckSchemaUse fails with 40001 if a deferred move would change a part of the schema that the SchemaUser has used.
+	// CheckSchemaUse fails with 40001 if the deferred move of a RefreshedSnapshot would change a part of the schema
+	// that the SchemaUser has used.
 	CheckSchemaUse(ctx context.Context) error
-	// OpenReadView returns what the current statement sees, so that it can continue during later ones. FixSnapshot
-	// precedes it, unless the statement reads no rows.
+	// OpenReadView returns what the current statement sees, so that it can continue during later ones. It needs
+	// a FixedSnapshot, unless the statement reads no rows.
 	OpenReadView() ReadView
 	// ExceedsStaleness reports whether the transaction has a snapshot that may lag by more than bound.
 	ExceedsStaleness(bound time.Duration) bool

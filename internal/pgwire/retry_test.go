@@ -132,7 +132,7 @@ func TestTransactionIsNotReplayedAfterAFailedStatement(t *testing.T) {
 	expectResponse(t, connection, "ROLLBACK TO a; UPDATE t SET v = 1; COMMIT", "ROLLBACK | UPDATE 2 | ERROR 40001 | Ready I")
 }
 
-// faultyStore fails a chosen Scan, and counts the calls of FixSnapshot.
+// faultyStore fails a chosen Scan, and counts the requests for kv.FixedSnapshot.
 type faultyStore struct {
 	*kvtest.Store
 	scansUntilFault, fixCount atomic.Int64
@@ -162,9 +162,11 @@ func (t faultyTxn) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOpt
 	return t.Txn.Scan(ctx, scans, options)
 }
 
-func (t faultyTxn) FixSnapshot(context.Context) error {
-	t.store.fixCount.Add(1)
-	return nil
+func (t faultyTxn) RequireSnapshot(ctx context.Context, requirement kv.SnapshotRequirement) error {
+	if requirement == kv.FixedSnapshot {
+		t.store.fixCount.Add(1)
+	}
+	return t.Txn.RequireSnapshot(ctx, requirement)
 }
 
 func TestStatementRestartsUntilRowsAreSent(t *testing.T) {

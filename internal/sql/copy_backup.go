@@ -69,11 +69,8 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err != nil {
 		return err
 	}
-	if err := s.execution.Txn.DelayRangeMoves(s.execution.Ctx); err != nil {
-		return err
-	}
 	// The server can retry only before the first output.
-	if err := s.execution.Txn.PinSnapshot(s.execution.Ctx); err != nil {
+	if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.PinnedSnapshot); err != nil {
 		return err
 	}
 	// A restored cluster has no fence, so it would never skip the lost values.

@@ -3,6 +3,7 @@ package sql
 import (
 	"math"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/types"
 )
 
@@ -43,7 +44,7 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCoun
 	if err != nil {
 		return result{}, err
 	}
-	if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
+	if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot); err != nil {
 		return result{}, err
 	}
 	s.txn.HasSuspendedQueries = true

@@ -170,7 +170,7 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 	// A query that cannot read ahead has not made its snapshot known to any leader.
 	isUnread := sentCount == 0 && (p.plan.HasLastingCalls() || p.isLockingQuery() && p.plan.HasVolatileCalls)
 	if err == nil && isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
-		err = s.execution.Txn.ExcludeLaterCommits(s.execution.Ctx)
+		err = s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.SettledSnapshot)
 	}
 	return r, err
 }
@@ -218,7 +218,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls() {
 		return nil // The query reads no table, and so needs no clock wait.
 	}
-	return s.execution.Txn.FixSnapshot(s.execution.Ctx)
+	return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot)
 }
 
 // keepReadView ends the statement that has started r. The other rows will not reflect later writes or commits.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -49,7 +50,7 @@ func (s *Session) restartResult(r *result, origin *resultOrigin) (err error) {
 		r.cursor.Close()
 	} else if len(origin.statement.Accesses) > 0 {
 		// pinResult has omitted this. If the snapshot moves, each read of the view must be the same at both snapshots.
-		err = s.execution.Txn.FixSnapshot(s.execution.Ctx)
+		err = s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot)
 	}
 	if r.cursor, r.buffered, r.deferredOutputs = nil, nil, nil; err != nil {
 		return err

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -36,7 +37,7 @@ func (o *rowOutput) WriteRow(row []types.Value) error {
 	}
 	// The statement can no longer restart. EXPLAIN ANALYZE has committed before its output.
 	if !o.isComputed && c.Txn != nil {
-		if err := c.Txn.FixSnapshot(c.Ctx); err != nil {
+		if err := c.Txn.RequireSnapshot(c.Ctx, kv.FixedSnapshot); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ func copyByBackup(t *testing.T, source *servertest.Cluster, release string) *ser
 	var data bytes.Buffer
 	txn := source.GetStore(1).NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	txn.BeginStatement(kv.StatementOptions{})
-	testutil.RequireNoError(t, txn.FixSnapshot(t.Context()))
+	testutil.RequireNoError(t, txn.RequireSnapshot(t.Context(), kv.FixedSnapshot))
 	catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)
 	testutil.RequireNoError(t, err)
 	origin := backup.Origin{Version: release, Regions: clusterOptions.Regions}

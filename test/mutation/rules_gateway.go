@@ -7,7 +7,7 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "kv/txn/commit_plan.go", "t.assignAssumedKeys(&plan)", ""},
 	{"server", absenceTest, "sql/sqltxn/retry.go", "err = t.restartIfSpeculative(err)", ""},
 	{"server", absenceTest, "sql/executor/open.go", "t.Request.IsSingleStatement && ", ""},
-	{"server", absenceTest, "kv/txn/snapshot.go", "if t.statement.stats.HasSpeculated {", "if false {"},
+	{"server", absenceTest, "kv/txn/snapshot_requirement.go", "if t.statement.stats.HasSpeculated {", "if false {"},
 	{"server", absenceTest, "sql/dml/batch.go", "b.freshKeyCount == len(entries)", "b.freshKeyCount > 0"},
 	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},
 	{"server", absenceTest, "sql/dml/absence.go", " && key.holdsForStoredRows()", ""},
@@ -15,7 +15,7 @@ var absenceMutations = []mutation{
 	{"server", "TestS19MovedParentIsNotNew", "kv/txn/assumption.go", " && !t.hasWrittenInOtherHome(key)", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", "first.Value != nil && ", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kv.AllColumns", ""},
-	{"server", absenceTest, "kv/txn/assumption.go", " || t.locksSchema", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " || t.locks.hasSchema", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(key, t.writes.getPosition()) != nil", ""},
 }
 

@@ -156,12 +156,6 @@ func (t *transaction) RequireRegionDurability() {}
 
 func (t *transaction) RequireExport(kv.RegionID, hlc.Timestamp) {}
 
-// RequireLocks does nothing, since this store loses no lock.
-func (t *transaction) RequireLocks() {}
-
-// ExcludeHolds does nothing, since this store has no cross-region holds.
-func (t *transaction) ExcludeHolds() {}
-
 func (t *transaction) MaybeForward(key []byte) error {
 	home := kv.GetPartition(key).Home
 	if t.options.Forwardable && len(t.lockedKeys) == 0 && home != t.store.region && t.store.getHandler(home) != nil {
@@ -209,6 +203,9 @@ func (t *transaction) lockKey(ctx context.Context, key []byte, policy kv.LockPol
 }
 
 func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+	if err := t.meetSnapshotRequirement(ctx); err != nil {
+		return err
+	}
 	for i, key := range keys {
 		rows[i] = nil
 		if options.Lock != kv.NoLock {
@@ -243,6 +240,9 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 
 func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
 	t.store.Scans.Add(1)
+	if err := t.meetSnapshotRequirement(ctx); err != nil {
+		return err
+	}
 	for i := range scans {
 		scans[i].Pairs = nil
 		if scans[i].Done {
@@ -410,23 +410,23 @@ func (t *transaction) SetVisibleWrites(position kv.Savepoint) (previous kv.Savep
 	return previous
 }
 
-func (t *transaction) FixSnapshot(context.Context) error { return nil }
-
-func (t *transaction) ExcludeLaterCommits(context.Context) error { return nil }
-
-func (t *transaction) DelayRangeMoves(context.Context) error { return nil }
-
-func (t *transaction) PinSnapshot(context.Context) error { return nil }
-
 func (t *transaction) LocksReads() bool { return false }
 
 func (t *transaction) StopLockingReads() {}
 
-func (t *transaction) FixFreshSnapshot(ctx context.Context) error { return t.FixSnapshot(ctx) }
+// RequireSnapshot only refreshes: this store has no uncertainty, and defers no move.
+func (t *transaction) RequireSnapshot(_ context.Context, requirement kv.SnapshotRequirement) error {
+	if requirement == kv.RefreshedSnapshot || requirement == kv.CurrentSnapshot {
+		return t.advanceSnapshot()
+	}
+	return nil
+}
 
-func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }
-
-func (t *transaction) CompleteRefresh(context.Context) error { return nil }
+func (t *transaction) meetSnapshotRequirement(ctx context.Context) error {
+	requirement := t.statement.Snapshot
+	t.statement.Snapshot = kv.AnySnapshot
+	return t.RequireSnapshot(ctx, requirement)
+}
 
 func (t *transaction) CheckSchemaUse(context.Context) error { return nil }
 

@@ -54,7 +54,7 @@ func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket
 
 // startsWithGlobalLock reports whether a lock on key is a global one, and the transaction holds nothing yet.
 func (t *transaction) startsWithGlobalLock(key []byte) bool {
-	hasStarted := t.hasReadRows() || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed
+	hasStarted := t.reads.hasReadRows() || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.snapshot.isFixed()
 	return !hasStarted && kv.GetPartition(key).Home == kv.GlobalHome
 }
 
@@ -75,7 +75,7 @@ func (t *transaction) maybeWaitForBatchSlot(ctx context.Context, scan kv.Scan) (
 		return err
 	}
 	now := t.gateway.host.Clock.Now()
-	return t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit, now-now%snapshotAlignment))
+	return t.moveSnapshot(ctx, max(t.snapshot.timestamp, t.snapshot.uncertaintyLimit, now-now%snapshotAlignment))
 }
 
 // isLargeScan counts the first rows of scan in this node's replica, without waiting for it.
@@ -88,7 +88,7 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 	}
 	probe := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
 		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}},
-		Timestamp: t.snapshot, OldestTimestamp: 1,
+		Timestamp: t.snapshot.timestamp, OldestTimestamp: 1,
 	}}
 	err := t.calls.RunCalls(ctx, []*call{probe}, router.CallOptions{Retry: router.RetryNever})
 	return err == nil && probe.Response.Status == protocol.OK && len(probe.Response.Pages[0].Pairs) == minBatchRows, err

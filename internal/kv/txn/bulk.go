@@ -34,8 +34,8 @@ func (t *transaction) isBulk() bool { return t.writes.spilled != nil }
 
 // enforceMemoryBudget spills and condenses the transaction's state if that is due.
 func (t *transaction) enforceMemoryBudget() error {
-	if t.lockMemoryError != nil {
-		return t.fail(t.lockMemoryError)
+	if t.locks.memoryError != nil {
+		return t.fail(t.locks.memoryError)
 	}
 	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly && !t.options.ForbidsBulk {
 		t.condenseReads()
@@ -64,7 +64,7 @@ func describeSpillError(err error) error {
 // Locked reads need no such step: in a bulk transaction they are spans already.
 func (t *transaction) condenseReads() {
 	covers := map[kv.ColumnSet]*kv.Cover{}
-	t.reads = slices.DeleteFunc(t.reads, func(read protocol.Read) bool {
+	t.reads.spans = slices.DeleteFunc(t.reads.spans, func(read protocol.Read) bool {
 		// A span of schema rows would include those of other tables.
 		if read.Locked || !read.Span.IsPoint() || kv.GetIndexID(read.Span.Start).IsInternal() {
 			return false
@@ -77,11 +77,11 @@ func (t *transaction) condenseReads() {
 	})
 	for columns, cover := range covers {
 		for _, span := range cover.ListSpans() {
-			t.reads = append(t.reads, protocol.Read{Span: span, Columns: columns, Timestamp: t.snapshot})
+			t.reads.spans = append(t.reads.spans, protocol.Read{Span: span, Columns: columns, Timestamp: t.snapshot.timestamp})
 		}
 	}
 	// The reads of the current statement can no longer be told apart.
-	t.statement.firstRead = len(t.reads)
+	t.statement.firstRead = len(t.reads.spans)
 	t.forgetStatementExtents()
 }
 
@@ -96,7 +96,7 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 		return true, nil
 	}
 	mayEndWithThisPage := len(scan.Pairs) == 0 || scan.Limit > 0 && scan.Limit <= maxPageRows
-	if mayEndWithThisPage || t.statement.exposesSnapshot || t.isSnapshotFixed {
+	if mayEndWithThisPage || t.statement.exposesSnapshot || t.snapshot.isFixed() {
 		return false, nil
 	}
 	span := kv.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
@@ -110,7 +110,7 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 		lockedAt = source.Response.Timestamp
 	})
 	// The response does not show whether rows beyond its page have changed since the snapshot.
-	if err == nil && lockedAt > t.snapshot {
+	if err == nil && lockedAt > t.snapshot.timestamp {
 		err = t.moveSnapshot(ctx, lockedAt)
 	}
 	if err == nil {

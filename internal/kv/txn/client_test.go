@@ -46,6 +46,8 @@ func (c *client) beginNext() *client {
 	return c
 }
 
+func (c *client) requireLocks() { c.options.Locks = kv.VerifiedLocks }
+
 func (c *client) runStatement(statement func() error) error {
 	for {
 		c.BeginStatement(c.options)

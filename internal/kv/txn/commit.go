@@ -21,7 +21,7 @@ func (t *transaction) Commit(ctx context.Context) error {
 		return t.failure
 	}
 	// A bulk transaction locks spans, which only a prepare can verify.
-	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.hasRequestedLocks
+	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.locks.hasRequested
 	if !needsPrepares {
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err
@@ -42,7 +42,7 @@ func (t *transaction) Commit(ctx context.Context) error {
 
 // prepareToCommit completes the read and write sets. It returns the writes that stand for a bulk transaction.
 func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []protocol.Write, err error) {
-	t.addStatementExtent(nil)
+	t.reads.addStatementExtent(nil)
 	t.statement.lastWrittenKey = nil
 	if err := t.convertRejectionsToConditions(ctx); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
 	t.markStatementStart()
 	t.isCommitting = true
-	if t.isStale() {
+	if t.snapshot.isStale() {
 		if err := t.prepareToRead(ctx, true); err != nil {
 			return nil, err
 		}
@@ -62,7 +62,7 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	if err := t.commitWaitForReads(ctx); err != nil {
 		return nil, err
 	}
-	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
+	if err := t.gateway.awaitClock(ctx, t.snapshot.timestamp); err != nil {
 		return nil, err
 	}
 	if err := t.failIfGlobalReadChanged(); err != nil {
@@ -231,7 +231,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.ConflictWait:
 		return g.commitWait(ctx, effects.Timestamp)
 	case commit.Rechecking:
-		return t.moveSnapshot(ctx, max(t.snapshot, g.host.Clock.Now()))
+		return t.moveSnapshot(ctx, max(t.snapshot.timestamp, g.host.Clock.Now()))
 	case commit.BackingOff:
 		if stalled := c.findStalledRegion(t); stalled != 0 {
 			return t.awaitCurrentFrontier(ctx, stalled) // Its error names the cause.
@@ -270,7 +270,7 @@ func (c *committer) repeatAfterSchemaChange(ctx context.Context, t *transaction,
 	if !isNarrowed {
 		return nil
 	}
-	repeated := commit.Effects{State: effects.State, Timestamp: effects.Timestamp, GlobalReads: t.listGlobalReads()}
+	repeated := commit.Effects{State: effects.State, Timestamp: effects.Timestamp, GlobalReads: t.reads.listGlobalReads()}
 	if effects.State == commit.Deciding {
 		// The leader may still refer to the refused request.
 		message := effects.Messages[0]

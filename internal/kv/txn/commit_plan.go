@@ -22,7 +22,7 @@ func (t *transaction) PredictCommit() kv.CommitKind {
 	for written := range t.writes.listFinal {
 		isGlobal = isGlobal || kv.GetPartition(written.Key).Home != t.gateway.host.Region
 	}
-	for _, read := range t.reads {
+	for _, read := range t.reads.spans {
 		isGlobal = isGlobal || t.isRemote(kv.GetPartition(read.Span.Start).Home)
 	}
 	if isGlobal {
@@ -36,8 +36,8 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 	const typicalParticipantCount = 4
 	memory := t.session.committer.memory
 	plan := commit.Plan{ByteCount: t.byteCount, Participants: memory.participantLists.Make(typicalParticipantCount)}
-	for i, read := range t.reads {
-		remainingCount := len(t.reads) - i
+	for i, read := range t.reads.spans {
+		remainingCount := len(t.reads.spans) - i
 		if kv.GetPartition(read.Span.Start).Home == kv.GlobalHome {
 			plan.GlobalReads = append(reserveCapacity(&memory.reads, plan.GlobalReads, remainingCount), read)
 			continue

@@ -54,11 +54,11 @@ func (t *transaction) checkConditions(ctx context.Context, conditions []conditio
 // findSnapshotForConditions returns target, or a later timestamp, at which the conditions of all
 // escrow updates are true. It fails the transaction if one has become false since its grant.
 func (t *transaction) findSnapshotForConditions(ctx context.Context, target hlc.Timestamp) (hlc.Timestamp, error) {
-	areTrue, err := t.checkConditions(ctx, t.conditions, target)
+	areTrue, err := t.checkConditions(ctx, t.reads.conditions, target)
 	if err != nil || areTrue {
 		return target, err
 	}
-	lastGrant := t.conditions[len(t.conditions)-1].grantedAt
+	lastGrant := t.reads.conditions[len(t.reads.conditions)-1].grantedAt
 	if target >= lastGrant {
 		return 0, t.fail(newSerializationError("concurrent update"))
 	}
@@ -68,25 +68,25 @@ func (t *transaction) findSnapshotForConditions(ctx context.Context, target hlc.
 
 // markConditionsRolledBack records that the writes from position on are discarded.
 func (t *transaction) markConditionsRolledBack(position int) {
-	for i := len(t.conditions) - 1; i >= 0 && t.conditions[i].writePosition >= position; i-- {
-		if !t.conditions[i].isRolledBack {
+	for i := len(t.reads.conditions) - 1; i >= 0 && t.reads.conditions[i].writePosition >= position; i-- {
+		if !t.reads.conditions[i].isRolledBack {
 			// The write no longer accounts for the condition's memory.
-			t.byteCount += len(t.conditions[i].key) + entryOverheadBytes
+			t.byteCount += len(t.reads.conditions[i].key) + entryOverheadBytes
 		}
-		t.conditions[i].isRolledBack = true
+		t.reads.conditions[i].isRolledBack = true
 	}
 }
 
 // includeConditionsInCommit makes the prepares validate every condition, and protect it until the
 // outcome (S7). A buffered delta already carries the conditions of the updates that it sums.
 func (t *transaction) includeConditionsInCommit() {
-	for i := range t.conditions {
-		condition := &t.conditions[i]
+	for i := range t.reads.conditions {
+		condition := &t.reads.conditions[i]
 		final := t.writes.find(condition.key, t.writes.getPosition())
 		switch {
 		case final != nil && final.Kind == protocol.Replace:
 			// The condition is true at the snapshot. The row is locked exclusively, so an exact read costs nothing.
-			t.addRead(condition.convertToRead(t.snapshot))
+			t.addRead(condition.convertToRead(t.snapshot.timestamp))
 		case condition.isRolledBack && (final == nil || !final.Hold.Implies(condition.hold)):
 			// An exact read would conflict with every other update of a hot row.
 			t.writes.add(bufferedWrite{Write: combineDeltas(final, newZeroDelta(condition, final))})
@@ -140,7 +140,7 @@ func (t *transaction) recordRejection(key []byte, guards []kv.Condition, respons
 // canSendConditions reports whether a leader could evaluate the conditions of a locking read of keys.
 func (t *transaction) canSendConditions(keys [][]byte) bool {
 	// A rejection takes no lock, which a retry that locks its reads needs.
-	return !t.locksReads && len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
+	return !t.retry.locksReads && len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
 }
 
 // emptyRow stands for a row that exists, in a read that uses none of its values.

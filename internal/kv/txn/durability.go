@@ -91,7 +91,7 @@ func (c *committer) awaitDurableCommit(t *transaction, timestamp hlc.Timestamp) 
 
 // AwaitDurableReads implements kv.Txn.
 func (t *transaction) AwaitDurableReads(parent context.Context) error {
-	if t.isStale() {
+	if t.snapshot.isStale() {
 		return nil
 	}
 	host := t.gateway.host

@@ -25,14 +25,14 @@ func (t *transaction) failOn(contested *protocol.Read, err *pgerror.Error) error
 	if contested == nil {
 		return t.fail(err)
 	}
-	t.contested = new(*contested)
+	t.retry.contested = new(*contested)
 	return t.fail(&kv.ConflictError{Err: err, Span: contested.Span})
 }
 
 // failWithConflict fails the transaction because a row homed in home changed after it was read.
 func (t *transaction) failWithConflict(home kv.RegionID, changed *protocol.Read) error {
-	t.hasGlobalConflict = home == kv.GlobalHome
-	if t.hasGlobalConflict {
+	t.retry.hasGlobalConflict = home == kv.GlobalHome
+	if t.retry.hasGlobalConflict {
 		return t.failOn(changed, newSerializationError("a concurrent change of a global table or of the schema"))
 	}
 	return t.failOn(changed, newSerializationError("concurrent update"))
@@ -65,7 +65,7 @@ func (t *transaction) convertStatus(
 	case protocol.OverBudget:
 		return t.failOn(contested, newBudgetError())
 	case protocol.Deadlock:
-		if t.requiresLocks && !t.isCommitting {
+		if t.locks.areRequired && !t.isCommitting {
 			// The leader has left the locks to this victim, which can stay open at a savepoint.
 			t.releaseLocks()
 		}

@@ -51,7 +51,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		request = new(protocol.EscrowRequest)
 	}
 	*request = protocol.EscrowRequest{
-		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
+		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot.timestamp,
 		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
 		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
 		AddsUpdateLock: c.addsUpdateLock,
@@ -92,7 +92,7 @@ func (t *transaction) takeQueuedHold(hold *escrowCall) *escrowCall {
 	queued := t.statement.queuedHolds[index]
 	t.statement.queuedHolds = slices.Delete(t.statement.queuedHolds, index, index+1)
 	// A response says whether the grant is valid at the snapshot of its request.
-	isOutdated := queued.Response != nil && queued.getRequest().Snapshot != t.snapshot
+	isOutdated := queued.Response != nil && queued.getRequest().Snapshot != t.snapshot.timestamp
 	if isOutdated || !reflect.DeepEqual(queued.holdRequest, hold.holdRequest) {
 		return hold
 	}
@@ -108,7 +108,7 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 	if err := t.recordLockHome(hold.Home); err != nil {
 		return err
 	}
-	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
+	if err := t.gateway.awaitClock(ctx, t.snapshot.timestamp); err != nil {
 		return err
 	}
 	if t.isGlobalTxn() && t.gateway.isExported(t.gateway.router.RouteKey(hold.write.Key)) {
@@ -123,10 +123,10 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 			calls = append(calls, &queued.call)
 		}
 	}
-	t.requestNumber++
+	t.locks.requestNumber++
 	for hold.Response == nil {
 		if err := t.calls.RunCalls(ctx, calls, options); err != nil {
-			t.withdrawRequests(t.requestNumber)
+			t.withdrawRequests(t.locks.requestNumber)
 			return err
 		}
 		t.checkHoldResponse(hold)

@@ -133,7 +133,7 @@ func TestX2WatermarkWaitsButPinsDoNot(t *testing.T) {
 		c.begin(1).put(keyInA, 1).put(keyInB, 1).commit()
 		reader := c.begin(2)
 		defer reader.Rollback()
-		c.expectCode(reader.runStatement(func() error { return reader.PinSnapshot(c.Context()) }), "")
+		c.expectCode(reader.runStatement(func() error { return reader.RequireSnapshot(c.Context(), kv.PinnedSnapshot) }), "")
 		time.Sleep(3 * time.Second)
 		expectEqual(c, "the watermark passed the export", c.nodes[1].host.GetWatermarks()[groupB] > stalledAt, false)
 		c.setExportStalled(groupB, false)

@@ -20,16 +20,9 @@ import (
 // maxLearnedLocks bounds the locks whose use a transaction evaluates at its end.
 const maxLearnedLocks = 16
 
-// statementExtent says where the entries of a statement begin in the read set.
-type statementExtent struct {
-	// profile is nil for the reads that the commit adds.
-	profile                   *kv.StatementProfile
-	firstRead, firstCondition int
-}
-
 // learnedLock stands for the locks that one statement took in one index because of its profile.
 type learnedLock struct {
-	// statement is an index of transaction.statements.
+	// statement is an index of readSet.statements.
 	statement int
 	key       []byte
 	lock      kv.ReadLock
@@ -48,49 +41,23 @@ const (
 	waitForChange
 )
 
-// addStatementExtent attributes the reads from now on to profile.
-func (t *transaction) addStatementExtent(profile *kv.StatementProfile) {
-	added := statementExtent{profile, len(t.reads), len(t.conditions)}
-	last := len(t.statements) - 1
-	if last >= 0 && len(t.getReadsOf(last)) == 0 && len(t.getConditionsOf(last)) == 0 {
-		t.statements[last] = added
-		return
-	}
-	t.statements = append(t.statements, added)
-}
-
 // forgetStatementExtents attributes the reads so far, which have been rearranged, to no statement.
 func (t *transaction) forgetStatementExtents() {
-	t.statements, t.learnedLocks = append(t.statements[:0], statementExtent{}), nil
-}
-
-func (t *transaction) getExtentAfter(statement int) statementExtent {
-	if statement+1 < len(t.statements) {
-		return t.statements[statement+1]
-	}
-	return statementExtent{firstRead: len(t.reads), firstCondition: len(t.conditions)}
-}
-
-func (t *transaction) getReadsOf(statement int) []protocol.Read {
-	return t.reads[t.statements[statement].firstRead:t.getExtentAfter(statement).firstRead]
-}
-
-func (t *transaction) getConditionsOf(statement int) []conditionRead {
-	return t.conditions[t.statements[statement].firstCondition:t.getExtentAfter(statement).firstCondition]
+	t.reads.statements, t.locks.learned = append(t.reads.statements[:0], statementExtent{}), nil
 }
 
 // findLearnedLock returns the lock that the current statement has learned for the index of key.
 func (t *transaction) findLearnedLock(key []byte) kv.ReadLock {
 	profile := t.statement.Profile
-	if profile == nil || t.options.ReadOnly || t.isSnapshotFixed {
+	if profile == nil || t.options.ReadOnly || t.snapshot.isFixed() {
 		return kv.NoReadLock
 	}
-	return profile.GetReadLock(kv.GetIndexID(key), t.history.failureCount > 0, t.gateway.host.Clock.Latest())
+	return profile.GetReadLock(kv.GetIndexID(key), t.retry.isRetry(), t.gateway.host.Clock.Latest())
 }
 
 // shouldAddUpdateLock reports whether the current statement has learned to take an update lock with hold.
 func (t *transaction) shouldAddUpdateLock(hold *escrowCall) bool {
-	profile, index, isRetry := t.statement.Profile, kv.GetIndexID(hold.write.Key), t.history.failureCount > 0
+	profile, index, isRetry := t.statement.Profile, kv.GetIndexID(hold.write.Key), t.retry.isRetry()
 	return profile != nil && profile.TakesLock(index, kv.HoldUpdateLock, isRetry, t.gateway.host.Clock.Latest())
 }
 
@@ -100,17 +67,17 @@ func (t *transaction) recordLearnedLock(learned learnedLock) {
 	}
 	if recorded := t.findRecordedLock(learned.key); recorded != nil {
 		recorded.columns |= learned.columns
-	} else if len(t.learnedLocks) < maxLearnedLocks {
-		learned.statement = len(t.statements) - 1
-		t.learnedLocks = append(t.learnedLocks, learned)
+	} else if len(t.locks.learned) < maxLearnedLocks {
+		learned.statement = len(t.reads.statements) - 1
+		t.locks.learned = append(t.locks.learned, learned)
 	}
 }
 
 // findRecordedLock returns the current statement's entry for the index of key, or nil.
 func (t *transaction) findRecordedLock(key []byte) *learnedLock {
-	for i := range t.learnedLocks {
-		learned := &t.learnedLocks[i]
-		if learned.statement == len(t.statements)-1 && kv.GetIndexID(learned.key) == kv.GetIndexID(key) {
+	for i := range t.locks.learned {
+		learned := &t.locks.learned[i]
+		if learned.statement == len(t.reads.statements)-1 && kv.GetIndexID(learned.key) == kv.GetIndexID(key) {
 			return learned
 		}
 	}
@@ -132,7 +99,7 @@ func (t *transaction) recordWaitOutcome(key []byte, grant *protocol.Response) {
 	if grant.LockWait == 0 {
 		return
 	}
-	t.hasWaited = true
+	t.locks.hasWaited = true
 	learned := t.findRecordedLock(key)
 	if learned == nil {
 		return
@@ -146,8 +113,8 @@ func (t *transaction) recordWaitOutcome(key []byte, grant *protocol.Response) {
 
 // evaluateLearnedLocks tells the profiles, when the transaction ends, whether their locks were worth their cost.
 func (t *transaction) evaluateLearnedLocks() {
-	for _, learned := range t.learnedLocks {
-		profile, index := t.statements[learned.statement].profile, kv.GetIndexID(learned.key)
+	for _, learned := range t.locks.learned {
+		profile, index := t.reads.statements[learned.statement].profile, kv.GetIndexID(learned.key)
 		if profile == nil {
 			continue // The statement failed without a read.
 		}
@@ -168,15 +135,15 @@ func (t *transaction) findLockInHindsight(learned *learnedLock) kv.ReadLock {
 	switch {
 	case learned.lock != kv.HoldUpdateLock:
 		return t.findNeededLock(learned.statement, kv.GetIndexID(learned.key), learned.columns)
-	case t.isReadAfter(learned.statement, learned.key, learned.columns):
+	case t.reads.isReadAfter(learned.statement, learned.key, learned.columns):
 		return kv.HoldUpdateLock
 	}
 	return kv.NoReadLock
 }
 
-// learnFromConflict blames the statements whose reads or holds t.contested names.
+// learnFromConflict blames the statements whose reads or holds t.retry.contested names.
 func (t *transaction) learnFromConflict() {
-	contested := t.contested
+	contested := t.retry.contested
 	if contested == nil {
 		return
 	}
@@ -184,14 +151,14 @@ func (t *transaction) learnFromConflict() {
 	isBlamedRead := func(read protocol.Read) bool {
 		return read.Columns == contested.Columns && read.Span.Overlaps(contested.Span)
 	}
-	for statement, extent := range t.statements {
+	for statement, extent := range t.reads.statements {
 		isBlamedHold := func(condition conditionRead) bool {
 			return contested.Span.Contains(condition.key) && t.needsExactRow(statement, &condition)
 		}
 		needed, taken := kv.NoReadLock, t.getTakenLock(statement, index)
-		if slices.ContainsFunc(t.getConditionsOf(statement), isBlamedHold) {
+		if slices.ContainsFunc(t.reads.getConditionsOf(statement), isBlamedHold) {
 			needed = kv.HoldUpdateLock
-		} else if slices.ContainsFunc(t.getReadsOf(statement), isBlamedRead) {
+		} else if slices.ContainsFunc(t.reads.getReadsOf(statement), isBlamedRead) {
 			needed = t.findNeededLock(statement, index, contested.Columns&taken.columns)
 		}
 		// A shared lock on a global row would turn every local transaction with that statement into a global one.
@@ -204,7 +171,7 @@ func (t *transaction) learnFromConflict() {
 
 // getTakenLock returns the learned lock of statement in index, or else kv.NoReadLock for all columns.
 func (t *transaction) getTakenLock(statement int, index kv.IndexID) learnedLock {
-	for _, learned := range t.learnedLocks {
+	for _, learned := range t.locks.learned {
 		if learned.statement == statement && kv.GetIndexID(learned.key) == index {
 			return learned
 		}
@@ -227,7 +194,7 @@ func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv
 	case t.writes.getPosition() > 0 || (t.failure != nil && t.attempts.HasLocks()):
 		needed = kv.SharedReadLock
 	}
-	for _, read := range t.getReadsOf(statement) {
+	for _, read := range t.reads.getReadsOf(statement) {
 		if kv.GetIndexID(read.Span.Start) == index {
 			needed = max(needed, t.findLockForWrites(read.Span, columns))
 		}
@@ -262,11 +229,5 @@ func (t *transaction) findLockForWrites(span kv.Span, columns kv.ColumnSet) kv.R
 // needsExactRow reports whether the failed transaction read or tried to lock a row after statement had a hold on it.
 func (t *transaction) needsExactRow(statement int, held *conditionRead) bool {
 	isLocking := !t.statement.isLastWriteEscrow && bytes.Equal(t.statement.lastWrittenKey, held.key)
-	return isLocking || t.isReadAfter(statement, held.key, held.hold.GetColumns())
-}
-
-func (t *transaction) isReadAfter(statement int, key []byte, columns kv.ColumnSet) bool {
-	return slices.ContainsFunc(t.reads[t.getExtentAfter(statement).firstRead:], func(read protocol.Read) bool {
-		return read.Columns&columns&^kv.Existence != 0 && read.Span.Contains(key)
-	})
+	return isLocking || t.reads.isReadAfter(statement, held.key, held.hold.GetColumns())
 }

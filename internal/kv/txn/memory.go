@@ -82,7 +82,7 @@ func (c *escrowCall) release() {
 // copyReadKey returns a copy of key that lasts as long as the transaction and any replica use it. A single
 // query takes no locks, so no replica keeps its keys, and the session's next transaction overwrites them.
 func (t *transaction) copyReadKey(key []byte) []byte {
-	if t.options.IsSingleQuery && len(t.reads) < maxRetainedEntries {
+	if t.options.IsSingleQuery && len(t.reads.spans) < maxRetainedEntries {
 		return t.session.queryKeys.Clone(key)
 	}
 	return t.session.copyBytes(key)

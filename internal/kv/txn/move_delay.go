@@ -6,8 +6,9 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// DelayRangeMoves implements kv.Txn. It pins a timestamp whose age already makes the transaction a long reader.
-func (t *transaction) DelayRangeMoves(ctx context.Context) error {
+// delayRangeMoves makes range moves wait for the transaction, and moves the snapshot past those that it is too late
+// to delay. It pins a timestamp whose age already makes the transaction a long reader.
+func (t *transaction) delayRangeMoves(ctx context.Context) error {
 	if err := t.prepareToRead(ctx, true); err != nil || t.pins[moveDelayPin].Load() != 0 {
 		return err
 	}
@@ -17,18 +18,18 @@ func (t *transaction) DelayRangeMoves(ctx context.Context) error {
 	if err := host.WaitForHandOvers(ctx, pinned); err != nil {
 		return err
 	}
-	return t.RefreshSnapshot(ctx)
+	return t.refreshSnapshot(ctx)
 }
 
-// PinSnapshot implements kv.Txn.
-func (t *transaction) PinSnapshot(ctx context.Context) error {
-	if err := t.FixSnapshot(ctx); err != nil {
+// pinSnapshot fixes the snapshot, and waits until the global log has its pin.
+func (t *transaction) pinSnapshot(ctx context.Context) error {
+	if err := t.fixSnapshot(ctx); err != nil {
 		return err
 	}
 	host := t.gateway.host
 	// No replica flushes past the snapshot before this time has passed.
-	timeout := t.snapshot.Add(protocol.FlushDelay).Sub(host.Clock.Latest())
-	isLogged, err := host.WaitForPin(ctx, t.snapshot, timeout)
+	timeout := t.snapshot.timestamp.Add(protocol.FlushDelay).Sub(host.Clock.Latest())
+	isLogged, err := host.WaitForPin(ctx, t.snapshot.timestamp, timeout)
 	if err == nil && !isLogged {
 		return t.fail(newSerializationError("a snapshot that was not pinned in time"))
 	}

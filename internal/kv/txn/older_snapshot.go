@@ -26,8 +26,8 @@ const (
 
 // mayLowerSnapshot reports whether the statement should try the move once it finds a region unreachable.
 func (t *transaction) mayLowerSnapshot() bool {
-	return t.isStale() && t.statement.firstRead > 0 && t.statement.lowering == loweringUntried &&
-		!t.statement.ForbidsOlderSnapshot && !t.isSnapshotFixed && len(t.views) == 0 && t.hasOnlyRead()
+	return t.snapshot.isStale() && t.statement.firstRead > 0 && t.statement.lowering == loweringUntried &&
+		!t.statement.ForbidsOlderSnapshot && !t.snapshot.isFixed() && len(t.views) == 0 && t.hasOnlyRead()
 }
 
 // lowerSnapshot restarts the statement at target. It returns nil, and keeps the snapshot, if a read of an earlier
@@ -35,12 +35,12 @@ func (t *transaction) mayLowerSnapshot() bool {
 func (t *transaction) lowerSnapshot(ctx context.Context, target hlc.Timestamp) error {
 	t.statement.lowering = loweringRefused
 	t.pins[targetPin].Store(int64(target))
-	earlierReads := t.reads[:t.statement.firstRead]
-	didReadGlobalAtLeader := t.readsGlobalAtLeader
+	earlierReads := t.reads.spans[:t.statement.firstRead]
+	didReadGlobalAtLeader := t.routing.readsGlobalAtLeader
 	for reads := range slices.Chunk(earlierReads, maxComparedReadCount) {
-		if isSame, err := t.compareReads(ctx, reads, t.snapshot, target); err != nil || !isSame {
+		if isSame, err := t.compareReads(ctx, reads, t.snapshot.timestamp, target); err != nil || !isSame {
 			// The snapshot stays, so it does not matter that this node lacks the global rows of target.
-			t.readsGlobalAtLeader = didReadGlobalAtLeader
+			t.routing.readsGlobalAtLeader = didReadGlobalAtLeader
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // addReadLocks makes the tracked read c take the locks that its statement has learned, or that a retry needs.
 func (t *transaction) addReadLocks(c *readCall) {
 	read := &c.read
-	if t.isStale() || read.LockRows == kv.LockSkipLocked || read.LockShared || !t.mayLockOptionally(c.Home) {
+	if t.snapshot.isStale() || read.LockRows == kv.LockSkipLocked || read.LockShared || !t.mayLockOptionally(c.Home) {
 		return
 	}
 	lock := kv.NoReadLock
@@ -26,12 +26,12 @@ func (t *transaction) addReadLocks(c *readCall) {
 		lock = t.findLearnedLock(read.GetFirstKey())
 		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
 	}
-	conflictCount := t.history.globalConflictCount
+	conflictCount := t.retry.history.globalConflictCount
 	if kv.GetIndexID(read.GetFirstKey()).IsInternal() {
-		conflictCount = t.history.schemaConflictCount // A lock on the schema blocks all schema changes.
+		conflictCount = t.retry.history.schemaConflictCount // A lock on the schema blocks all schema changes.
 	}
 	locksHome := c.Home != kv.GlobalHome || conflictCount >= globalConflictsBeforeLocking
-	read.LockShared = lock == kv.SharedReadLock || (t.locksReads && locksHome)
+	read.LockShared = lock == kv.SharedReadLock || (t.retry.locksReads && locksHome)
 	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
 	if lock < kv.RowUpdateLock {
 		return
@@ -45,19 +45,19 @@ func (t *transaction) addReadLocks(c *readCall) {
 }
 
 func (t *transaction) mayLockOptionally(home kv.RegionID) bool {
-	if t.hasReleasedLocks || t.isRefused() {
+	if t.locks.hasReleased || t.isRefused() {
 		return false
 	}
 	if t.statement.IsLocalOnly && home != t.gateway.host.Region {
 		return false
 	}
 	// recordLockHome fails such a transaction, which is right only if it writes.
-	mustStayLocal := t.hasPreceded() || t.pastBudget != nil
+	mustStayLocal := t.locks.hasPreceded() || t.locks.pastBudget != nil
 	return home == t.gateway.host.Region || !mustStayLocal || !t.hasOnlyRead()
 }
 
 // hasOnlyRead reports whether all locks of the transaction, if any, are optional.
-func (t *transaction) hasOnlyRead() bool { return !t.hasRequestedLocks && t.writes.getPosition() == 0 }
+func (t *transaction) hasOnlyRead() bool { return !t.locks.hasRequested && t.writes.getPosition() == 0 }
 
 // hasOptionalLockFailed reports whether batch, which has ended with err, must run again without its locks.
 func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
@@ -78,11 +78,11 @@ func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
 // releaseLocks gives up the locks that no logged attempt needs, and ends optional locking. The prepare takes
 // them again (S7).
 func (t *transaction) releaseLocks() {
-	t.hasReleasedLocks, t.hasExactLock = true, false
-	t.lockedRow = lockedRow{}
-	t.requiredLocks, t.statement.firstRequiredLock = nil, 0
-	for i := range t.reads {
-		t.reads[i].Locked = false
+	t.locks.hasReleased, t.locks.hasExactLock = true, false
+	t.locks.lastRow = lockedRow{}
+	t.locks.required, t.statement.firstRequiredLock = nil, 0
+	for i := range t.reads.spans {
+		t.reads.spans[i].Locked = false
 	}
 	t.sendNotice(t.attempts.ReleaseLocks())
 }

@@ -114,7 +114,7 @@ func TestReusedLearnedLockIsNoLongerOptional(t *testing.T) {
 		holder, writer := c.beginWithProfile(2, profile), c.begin(1).put(second, 0)
 		holder.options.LockTimeout, writer.options.LockTimeout = 10*time.Millisecond, time.Second
 		holder.get(first)
-		holder.RequireLocks()
+		holder.requireLocks()
 		holder.lock(first)
 		_, err := holder.tryGet(second, kv.ReadOptions{Columns: valueColumn.Set()})
 		time.Sleep(time.Millisecond) // The request is withdrawn.

@@ -31,7 +31,7 @@ func (g *Gateway) ConfirmClock() { g.isClockConfirmed(g.host.Clock.Now()) }
 // staleness bound from. Without a reachable global quorum, stale reads continue if the clock is anchored.
 func (t *transaction) awaitsClockConfirmation() bool {
 	host := t.gateway.host
-	if !t.isStale() || !t.hasReadSchema || !t.statement.RequiresConfirmedClock {
+	if !t.snapshot.isStale() || !t.reads.hasSchema || !t.statement.RequiresConfirmedClock {
 		return false
 	}
 	isConfirmed := t.gateway.isClockConfirmed(host.Clock.Latest())
@@ -40,23 +40,25 @@ func (t *transaction) awaitsClockConfirmation() bool {
 }
 
 func (t *transaction) mustReplaceSnapshot() bool {
-	return t.isSnapshotProvisional && t.hasReadSchema && !t.isSnapshotFixed
+	return t.snapshot.state == snapshotProvisional && t.reads.hasSchema
 }
 
 // replaceProvisionalSnapshot moves the snapshot above every commit that has been acknowledged.
 func (t *transaction) replaceProvisionalSnapshot(ctx context.Context) error {
 	clock := t.gateway.host.Clock
-	limit := max(t.snapshot, clock.Now(), clock.GetUncertaintyLimit())
+	limit := max(t.snapshot.timestamp, clock.Now(), clock.GetUncertaintyLimit())
 	if err := clock.Check(); err != nil {
 		return err
 	}
-	if t.wasStale || t.statement.MaxStaleness > 0 {
+	if t.snapshot.wasStale || t.statement.MaxStaleness > 0 {
 		// A query with a staleness bound reports its timestamp, which must not lie in the future.
 		if err := t.gateway.awaitClock(ctx, limit); err != nil {
 			return err
 		}
 	}
 	err := t.moveSnapshot(ctx, limit)
-	t.isSnapshotProvisional = t.snapshot < limit
+	if t.snapshot.timestamp >= limit {
+		t.snapshot.setState(snapshotFresh)
+	}
 	return err
 }

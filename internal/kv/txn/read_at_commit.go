@@ -12,8 +12,8 @@ import (
 // entry of this region. A retry locks instead, because the leader may refuse the prepare.
 func (t *transaction) canReadAtCommit(key []byte) bool {
 	isRegional := func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome }
-	isEmpty := t.writes.getPosition() == 0 && !t.attempts.HasLocks() && !slices.ContainsFunc(t.reads, isRegional)
-	return isEmpty && t.history.failureCount == 0 && !t.isRemote(kv.GetPartition(key).Home)
+	isEmpty := t.writes.getPosition() == 0 && !t.attempts.HasLocks() && !slices.ContainsFunc(t.reads.spans, isRegional)
+	return isEmpty && !t.retry.isRetry() && !t.isRemote(kv.GetPartition(key).Home)
 }
 
 // readAtCommit stores the row at commitTimestamp in t.committedRow, unless that is nil.

@@ -16,7 +16,7 @@ func TestS1FutureTimestampsStayOutOfClocks(t *testing.T) {
 		done := startOperation(func() bool {
 			c.begin(1).put(newKey(kv.LeasedGlobal, "price"), 1).commit()
 			reader := c.begin(2)
-			c.expectCode(reader.runStatement(func() error { return reader.FixSnapshot(c.Context()) }), "")
+			c.expectCode(reader.runStatement(func() error { return reader.RequireSnapshot(c.Context(), kv.FixedSnapshot) }), "")
 			reader.get(newKey(partitionA, "row"))
 			time.Sleep(10 * time.Millisecond)
 			return true
@@ -35,7 +35,7 @@ func TestS1ReadAtFutureTimestampIsRepeatable(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		key := newKey(partitionA, "row")
 		reader := c.begin(2)
-		c.expectCode(reader.runStatement(func() error { return reader.FixSnapshot(c.Context()) }), "")
+		c.expectCode(reader.runStatement(func() error { return reader.RequireSnapshot(c.Context(), kv.FixedSnapshot) }), "")
 		expectEqual(c, "first read", reader.get(key), absent)
 		c.begin(1).put(key, 1).commit()
 		expectEqual(c, "second read", reader.get(key), absent)

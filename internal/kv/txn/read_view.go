@@ -21,7 +21,7 @@ type readView struct {
 
 // OpenReadView implements kv.Txn.
 func (t *transaction) OpenReadView() kv.ReadView {
-	view := &readView{txn: t, snapshot: t.snapshot, writePosition: t.statement.firstWrite}
+	view := &readView{txn: t, snapshot: t.snapshot.timestamp, writePosition: t.statement.firstWrite}
 	view.id, view.processID = t.id, t.processID
 	view.pins[snapshotPin].Store(int64(view.snapshot))
 	t.gateway.registry.add(&view.registration)
@@ -75,7 +75,7 @@ func (t *transaction) findSnapshotView(options kv.ReadOptions) *readView {
 func (t *transaction) maybeCompleteRefresh(ctx context.Context, options kv.ReadOptions) error {
 	isUnchecked := options.Lock != kv.NoLock || options.LockShared || options.IsUntracked
 	if isUnchecked && t.findSnapshotView(options) == nil {
-		return t.CompleteRefresh(ctx)
+		return t.completeRefresh(ctx)
 	}
 	return nil
 }
@@ -84,9 +84,9 @@ func (t *transaction) maybeCompleteRefresh(ctx context.Context, options kv.ReadO
 // the transaction's snapshot, where all of its reads are valid, and any others at the target of a deferred refresh.
 func (t *transaction) needsSecondSnapshot(batch *readBatch) bool {
 	if batch.view != nil {
-		return batch.view.snapshot < t.snapshot
+		return batch.view.snapshot < t.snapshot.timestamp
 	}
-	return t.isRefreshDeferred()
+	return t.snapshot.isRefreshDeferred()
 }
 
 // consumeBatch calls consume, which records the reads of batch, and checks those at their second snapshot.
@@ -95,13 +95,13 @@ func (t *transaction) consumeBatch(ctx context.Context, batch *readBatch, consum
 		consume()
 		return nil
 	}
-	firstIndex, omitsReads := len(t.reads), t.omitsReads
-	t.omitsReads = false
+	firstIndex, omitsReads := len(t.reads.spans), t.reads.omitsSpans
+	t.reads.omitsSpans = false
 	consume()
-	t.omitsReads = omitsReads
-	origin, target, reads := t.snapshot, t.refreshTarget, slices.Clone(t.reads[firstIndex:])
+	t.reads.omitsSpans = omitsReads
+	origin, target, reads := t.snapshot.timestamp, t.snapshot.refreshTarget, slices.Clone(t.reads.spans[firstIndex:])
 	if batch.view != nil {
-		origin, target, reads = batch.view.snapshot, t.snapshot, t.reads[firstIndex:]
+		origin, target, reads = batch.view.snapshot, t.snapshot.timestamp, t.reads.spans[firstIndex:]
 	}
 	changed, err := t.findChangedReadSince(ctx, reads, origin, target, func(*protocol.Read) bool { return true })
 	if omitsReads || err != nil {
@@ -111,7 +111,7 @@ func (t *transaction) consumeBatch(ctx context.Context, batch *readBatch, consum
 	case changed == nil:
 		return err
 	case batch.view == nil:
-		return t.CompleteRefresh(ctx)
+		return t.completeRefresh(ctx)
 	}
 	return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
 }

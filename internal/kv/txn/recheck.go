@@ -24,7 +24,7 @@ func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protoc
 // target. If there is none, those without locks become reads at target.
 func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read, target hlc.Timestamp,
 	isSelected func(*protocol.Read) bool) (*protocol.Read, error) {
-	return t.findChangedReadSince(ctx, reads, t.snapshot, target, isSelected)
+	return t.findChangedReadSince(ctx, reads, t.snapshot.timestamp, target, isSelected)
 }
 
 // findChangedReadSince is findChangedRead for reads that are valid at origin, which is pinned.
@@ -68,12 +68,12 @@ func (t *transaction) failIfGlobalReadChanged() error {
 		return nil
 	}
 	now := t.gateway.host.Clock.Now()
-	for i, read := range t.reads {
+	for i, read := range t.reads.spans {
 		if read.Locked || kv.GetPartition(read.Span.Start).Home != kv.GlobalHome {
 			continue
 		}
-		_, status := t.gateway.host.ValidateGlobalReads(t.reads[i:i+1], now)
-		isNarrowed := t.narrowAfterConflict(status, &t.reads[i])
+		_, status := t.gateway.host.ValidateGlobalReads(t.reads.spans[i:i+1], now)
+		isNarrowed := t.narrowAfterConflict(status, &t.reads.spans[i])
 		if isNarrowed {
 			return t.failIfGlobalReadChanged()
 		}
@@ -87,10 +87,10 @@ func (t *transaction) failIfGlobalReadChanged() error {
 // mayDifferFromSnapshot reports whether read may have returned other rows than the snapshot has. Comparing
 // the snapshot with a later one then proves nothing about read.
 func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
-	if t.validity.hasSkipped() && read.Timestamp < t.snapshot {
+	if t.reads.validity.hasSkipped() && read.Timestamp < t.snapshot.timestamp {
 		return true
 	}
-	return t.aheadOfSnapshotFrom != 0 && read.Timestamp >= t.aheadOfSnapshotFrom
+	return t.reads.aheadOfSnapshotFrom != 0 && read.Timestamp >= t.reads.aheadOfSnapshotFrom
 }
 
 // readAt runs the batch that route fills at exactly timestamp.

@@ -14,15 +14,16 @@ func (t *transaction) TryRecordGlobalRead(key []byte, timestamp hlc.Timestamp) b
 		return true
 	}
 	t.addRead(protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: timestamp})
-	index := len(t.reads) - 1
-	if timestamp < t.snapshot {
-		if through, _ := t.gateway.host.ValidateGlobalReads(t.reads[index:], t.snapshot); through < t.snapshot {
+	index := len(t.reads.spans) - 1
+	if timestamp < t.snapshot.timestamp {
+		through, _ := t.gateway.host.ValidateGlobalReads(t.reads.spans[index:], t.snapshot.timestamp)
+		if through < t.snapshot.timestamp {
 			t.discardReads(index)
 			return false
 		}
 	}
-	t.reads[index].Timestamp = t.snapshot
+	t.reads.spans[index].Timestamp = t.snapshot.timestamp
 	// There is one such read per table. Counting it could turn a finished local transaction into a bulk one.
-	t.byteCount -= getReadSize(t.reads[index])
+	t.byteCount -= getReadSize(t.reads.spans[index])
 	return true
 }

@@ -23,12 +23,12 @@ func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 	if t.isBulk() {
 		return nil // Its reads are merged.
 	}
-	for _, rejected := range t.rejections {
+	for _, rejected := range t.reads.rejections {
 		final := t.writes.find(rejected.key, t.writes.getPosition())
 		if final == nil || final.Kind != protocol.Add {
 			continue
 		}
-		index := slices.IndexFunc(t.reads, func(read protocol.Read) bool {
+		index := slices.IndexFunc(t.reads.spans, func(read protocol.Read) bool {
 			return read.Span.IsPoint() && &read.Span.Start[0] == &rejected.key[0]
 		})
 		if index < 0 {
@@ -36,13 +36,13 @@ func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 		}
 		for _, guard := range rejected.guards {
 			hold := &protocol.Hold{Total: final.Hold.Total, Guards: []kv.Condition{negateCondition(guard)}}
-			negated := conditionRead{key: rejected.key, hold: hold, grantedAt: t.snapshot, isRolledBack: true}
-			isTrue, err := t.checkConditions(ctx, []conditionRead{negated}, t.snapshot)
+			negated := conditionRead{key: rejected.key, hold: hold, grantedAt: t.snapshot.timestamp, isRolledBack: true}
+			isTrue, err := t.checkConditions(ctx, []conditionRead{negated}, t.snapshot.timestamp)
 			if err != nil {
 				return err
 			}
 			if isTrue {
-				t.conditions, t.reads[index].Columns = append(t.conditions, negated), kv.Existence
+				t.reads.conditions, t.reads.spans[index].Columns = append(t.reads.conditions, negated), kv.Existence
 				break
 			}
 		}

@@ -3,36 +3,14 @@ package txn
 import (
 	"context"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn/commit"
 )
 
-// RequireLocks implements kv.Txn.
-func (t *transaction) RequireLocks() {
-	if !t.requiresLocks && t.lockedRow.key != nil {
-		// A locking read may reuse that lock without a request.
-		t.addRequiredLock(kv.Span{Start: t.lockedRow.key}, t.lockedRow.grantedAt)
-	}
-	t.requiresLocks = true
-}
-
-// ExcludeHolds implements kv.Txn.
-func (t *transaction) ExcludeHolds() { t.excludesHolds = true }
-
-func (t *transaction) addRequiredLock(span kv.Span, grantedAt hlc.Timestamp) {
-	locked := protocol.Read{Span: span, Timestamp: grantedAt, Locked: true}
-	t.requiredLocks = append(t.requiredLocks, locked)
-	// A bulk transaction can neither spill nor condense these, so only the node's memory limit bounds them.
-	if err := t.lockMeter.Add(getReadSize(locked)); err != nil {
-		t.lockMemoryError = err
-	}
-}
-
 // assignRequiredLocks adds to plan the locks that its prepares and its decision must verify.
 func (t *transaction) assignRequiredLocks(plan *commit.Plan) {
-	for _, locked := range t.requiredLocks {
+	for _, locked := range t.locks.required {
 		t.gateway.splitByGroup(locked, func(group kv.GroupID, part protocol.Read) {
 			if group == kv.GlobalGroup {
 				plan.GlobalLocks = append(plan.GlobalLocks, part)
@@ -47,12 +25,12 @@ func (t *transaction) assignRequiredLocks(plan *commit.Plan) {
 // verifyRequiredLocks fails the transaction unless it has held each of requiredLocks since its grant.
 // It is the whole commit of a transaction without writes, whose reads are valid at its snapshot.
 func (t *transaction) verifyRequiredLocks(ctx context.Context) error {
-	if len(t.requiredLocks) == 0 {
+	if len(t.locks.required) == 0 {
 		return nil
 	}
-	batch, err := t.readAt(ctx, t.snapshot, func(batch *readBatch) {
+	batch, err := t.readAt(ctx, t.snapshot.timestamp, func(batch *readBatch) {
 		batch.template.VerifiesLocks = true
-		for _, locked := range t.requiredLocks {
+		for _, locked := range t.locks.required {
 			t.addCheck(batch, locked)
 		}
 	})
@@ -72,24 +50,16 @@ func (t *transaction) verifyLockedStorage(ctx context.Context) error {
 	}
 	// No transaction uses a new schema before every clock has passed it (S6).
 	now := t.gateway.host.Clock.Now()
-	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}}
+	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp}}
 	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
 	if changed == nil {
 		return err
 	}
-	isReplaced, err := t.options.SchemaUser.IsStorageReplaced(ctx, t.listRequiredKeys)
+	isReplaced, err := t.options.SchemaUser.IsStorageReplaced(ctx, t.locks.listRequiredKeys)
 	if isReplaced {
 		return t.fail(newSerializationError("a schema change that has replaced a locked row"))
 	}
 	return err
-}
-
-func (t *transaction) listRequiredKeys(yield func([]byte) bool) {
-	for _, locked := range t.requiredLocks {
-		if !yield(locked.Span.Start) {
-			return
-		}
-	}
 }
 
 // addCheck adds each group's part of read to the checks of batch.

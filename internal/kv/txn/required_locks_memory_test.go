@@ -15,7 +15,7 @@ func TestRequiredLocksObeyTheMemoryLimit(t *testing.T) {
 		c.begin(3).put(job, 1).commit()
 		worker := c.begin(3)
 		defer worker.Rollback()
-		worker.RequireLocks()
+		worker.requireLocks()
 		lockRepeatedly := func(count int) (err error) {
 			for i := 0; i < count && err == nil; i++ {
 				err = worker.tryLockIndex(job, kv.LockSkipLocked)

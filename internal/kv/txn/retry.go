@@ -23,6 +23,18 @@ const (
 	globalConflictsBeforeLocking = 2
 )
 
+// retryPolicy decides how much optimism a transaction has left, and collects what its own retry needs to know.
+type retryPolicy struct {
+	history retryHistory
+	// restartCount counts the restarts of all statements.
+	restartCount int
+	// locksReads makes every regional read take a shared lock.
+	locksReads bool
+	// contested names the keys that caused the transaction's failure, if they are known.
+	contested         *protocol.Read
+	hasGlobalConflict bool
+}
+
 // retryHistory describes the failed attempts that precede a transaction. It is zero for a first attempt.
 type retryHistory struct {
 	firstStatement                    *kv.StatementProfile
@@ -35,14 +47,35 @@ type retryHistory struct {
 	wasRemoteReader bool
 }
 
-// recognizeRetry takes the transaction for a retry if it begins with the same statement as the failed
-// one before it. Any other may belong to another client of a connection pool.
-func (t *transaction) recognizeRetry(firstStatement *kv.StatementProfile) {
-	if t.session.lastFailure.firstStatement == firstStatement {
-		t.history = t.session.lastFailure
+func (p *retryPolicy) isRetry() bool { return p.history.failureCount > 0 }
+
+// begin takes the transaction for a retry if its first statement is that of lastFailure, the session's previous
+// transaction. Any other may belong to another client of a connection pool.
+func (p *retryPolicy) begin(lastFailure *retryHistory, first *kv.StatementOptions, isReadOnly bool) {
+	if lastFailure.firstStatement == first.Profile {
+		p.history = *lastFailure
 	}
-	t.history.firstStatement = firstStatement
-	t.locksReads = t.history.failureCount >= failuresBeforeLocking && !t.options.ReadOnly
+	p.history.firstStatement = first.Profile
+	p.locksReads = p.history.failureCount >= failuresBeforeLocking && !isReadOnly
+	if wait := first.InterruptedWait; wait != nil && p.history.firstStart == 0 {
+		p.history.firstStart = wait.StartedAt
+	}
+}
+
+// getHistoryAfter returns the history for the retry of a transaction that began at start and ended with failure.
+func (p *retryPolicy) getHistoryAfter(start hlc.Timestamp, failure error, wasRemoteReader bool) retryHistory {
+	history := p.history
+	history.firstStart = cmp.Or(history.firstStart, start)
+	history.failureCount++
+	history.wasRemoteReader = wasRemoteReader
+	history.wasVictim = history.wasVictim || pgerror.GetCode(failure) == pgerrcode.DeadlockDetected
+	if p.hasGlobalConflict {
+		history.globalConflictCount++
+		if p.contested == nil || kv.GetIndexID(p.contested.Span.Start).IsInternal() {
+			history.schemaConflictCount++
+		}
+	}
+	return history
 }
 
 // recordOutcome leaves the history for a retry if the transaction failed in a conflict.
@@ -50,38 +83,26 @@ func (t *transaction) recordOutcome() {
 	t.session.lastFailure = retryHistory{}
 	t.evaluateLearnedLocks()
 	t.learnFromConflict()
-	if !pgerror.IsRetryable(t.failure) && !t.statement.hasFailedFetch {
-		return
+	if pgerror.IsRetryable(t.failure) || t.statement.hasFailedFetch {
+		t.session.lastFailure = t.retry.getHistoryAfter(t.id.Start, t.failure, t.routing.readsAtLeaders && t.hasOnlyRead())
 	}
-	history := t.history
-	history.firstStart = cmp.Or(history.firstStart, t.id.Start)
-	history.failureCount++
-	history.wasRemoteReader = t.readsAtLeaders && t.hasOnlyRead()
-	history.wasVictim = history.wasVictim || pgerror.GetCode(t.failure) == pgerrcode.DeadlockDetected
-	if t.hasGlobalConflict {
-		history.globalConflictCount++
-		if t.contested == nil || kv.GetIndexID(t.contested.Span.Start).IsInternal() {
-			history.schemaConflictCount++
-		}
-	}
-	t.session.lastFailure = history
 }
 
 // LocksReads implements kv.Txn.
-func (t *transaction) LocksReads() bool { return t.locksReads }
+func (t *transaction) LocksReads() bool { return t.retry.locksReads }
 
 // StopLockingReads implements kv.Txn.
-func (t *transaction) StopLockingReads() { t.locksReads = false }
+func (t *transaction) StopLockingReads() { t.retry.locksReads = false }
 
 // ExemptFromBudget implements kv.Txn.
 func (t *transaction) ExemptFromBudget() { t.options.IsInteractive = false }
 
 func (t *transaction) getPriority() protocol.Priority {
 	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
-	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
+	isInteractive := t.options.IsInteractive && !t.locks.hasSchema && !t.isBulk()
 	return protocol.Priority{
-		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
-		WasVictim: t.history.wasVictim, HasExactLock: t.hasExactLock,
-		KeepsLocks: t.requiresLocks, RequestNumber: t.requestNumber, ProcessID: t.options.ProcessID,
+		FirstStart: t.retry.history.firstStart, IsInteractive: isInteractive, IsContended: t.locks.hasWaited,
+		WasVictim: t.retry.history.wasVictim, HasExactLock: t.locks.hasExactLock,
+		KeepsLocks: t.locks.areRequired, RequestNumber: t.locks.requestNumber, ProcessID: t.options.ProcessID,
 	}
 }

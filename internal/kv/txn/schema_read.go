@@ -33,29 +33,29 @@ func newSchemaReads(timestamp hlc.Timestamp, keys ...[]byte) []protocol.Read {
 // narrowSchemaRead replaces an earlier statement's read of the schema version, and reports whether it could.
 // The transaction must not use the schema again before it has read the version anew.
 func (t *transaction) narrowSchemaRead() bool {
-	index := slices.IndexFunc(t.reads[:t.statement.firstRead], isSchemaRead)
-	if index < 0 || t.reads[index].Locked || t.options.SchemaUser == nil {
+	index := slices.IndexFunc(t.reads.spans[:t.statement.firstRead], isSchemaRead)
+	if index < 0 || t.reads.spans[index].Locked || t.options.SchemaUser == nil {
 		return false
 	}
 	keys := t.options.SchemaUser.ListUsedSchemaKeys()
 	if len(keys) == 0 {
 		return false
 	}
-	replaced := t.reads[index]
+	replaced := t.reads.spans[index]
 	t.byteCount -= getReadSize(replaced)
 	narrowed := newSchemaReads(replaced.Timestamp, keys...)
 	for _, read := range narrowed {
 		t.byteCount += getReadSize(read)
 	}
-	t.reads = slices.Replace(t.reads, index, index+1, narrowed...)
+	t.reads.spans = slices.Replace(t.reads.spans, index, index+1, narrowed...)
 	addedCount := len(narrowed) - 1
 	t.statement.firstRead += addedCount
-	for i := range t.statements {
-		if t.statements[i].firstRead > index {
-			t.statements[i].firstRead += addedCount
+	for i := range t.reads.statements {
+		if t.reads.statements[i].firstRead > index {
+			t.reads.statements[i].firstRead += addedCount
 		}
 	}
-	t.hasReadSchema = false
+	t.reads.hasSchema = false
 	return true
 }
 
@@ -67,15 +67,6 @@ func (t *transaction) narrowAfterConflict(status protocol.Status, contested *pro
 	return t.narrowSchemaRead()
 }
 
-func (t *transaction) listGlobalReads() []protocol.Read {
-	return slices.DeleteFunc(slices.Clone(t.reads), func(read protocol.Read) bool { return !isGlobalRead(read) })
-}
-
-// hasReadRows reports whether the transaction has read more than the schema version.
-func (t *transaction) hasReadRows() bool {
-	return len(t.reads) > 1 || (len(t.reads) == 1 && !t.hasReadSchema)
-}
-
 // schemaVersion is a session's last read of kv.SchemaVersionKey.
 type schemaVersion struct {
 	read       [1]protocol.Read
@@ -85,16 +76,19 @@ type schemaVersion struct {
 
 // GetSchemaVersion implements kv.Txn.
 func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
+	if err := t.meetSnapshotRequirement(ctx); err != nil {
+		return 0, err
+	}
 	if written := t.writes.find(kv.SchemaVersionKey, t.writes.getPosition()); written != nil {
 		version, _ := written.Value.GetInt(1)
 		return version, t.failure
 	}
-	if err := t.prepareToRead(ctx, false); err != nil || t.hasReadSchema {
+	if err := t.prepareToRead(ctx, false); err != nil || t.reads.hasSchema {
 		return t.session.schema.value, err
 	}
 	if t.isCachedSchemaCurrent() {
-		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot})
-		t.newestGlobalChange = max(t.newestGlobalChange, t.session.schema.lastChange)
+		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp})
+		t.reads.newestGlobalChange = max(t.reads.newestGlobalChange, t.session.schema.lastChange)
 	} else {
 		var rows [1]kv.Row
 		keys := [][]byte{kv.SchemaVersionKey}
@@ -102,12 +96,12 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 			return 0, err
 		}
 		t.session.schema.read[0] = protocol.Read{
-			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot,
+			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp,
 		}
 		t.session.schema.value, _ = rows[0].GetInt(1)
-		t.session.schema.lastChange = t.newestGlobalChange
+		t.session.schema.lastChange = t.reads.newestGlobalChange
 	}
-	t.hasReadSchema, t.statement.readsSchema = true, true
+	t.reads.hasSchema, t.statement.readsSchema = true, true
 	if t.awaitsClockConfirmation() { // The statement may read nothing but the schema.
 		if err := t.prepareToRead(ctx, true); err != nil {
 			return 0, err
@@ -121,9 +115,9 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 
 func (t *transaction) isCachedSchemaCurrent() bool {
 	readAt := t.session.schema.read[0].Timestamp
-	if readAt == 0 || readAt > t.snapshot || t.history.schemaConflictCount >= globalConflictsBeforeLocking {
+	if readAt == 0 || readAt > t.snapshot.timestamp || t.retry.history.schemaConflictCount >= globalConflictsBeforeLocking {
 		return false
 	}
-	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot)
-	return validThrough == t.snapshot
+	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot.timestamp)
+	return validThrough == t.snapshot.timestamp
 }

@@ -13,7 +13,7 @@ import (
 
 // validityInterval holds the timestamps, up to the snapshot, at which every read so far has the same result.
 type validityInterval struct {
-	// lastChange is its first timestamp, not counting transaction.newestGlobalChange.
+	// lastChange is its first timestamp, not counting readSet.newestGlobalChange.
 	lastChange hlc.Timestamp
 	// skippedPrepare, if set, is the first timestamp after it.
 	skippedPrepare hlc.Timestamp
@@ -23,19 +23,19 @@ func (v *validityInterval) hasSkipped() bool { return v.skippedPrepare != 0 }
 
 // maySkipPrepares is false after a restart, so that skipping causes at most one.
 func (t *transaction) maySkipPrepares() bool {
-	needsExactSnapshot := t.isSnapshotFixed || t.statement.exposesSnapshot
-	return t.options.IsSingleQuery && t.restartCount == 0 && !t.isStale() && !needsExactSnapshot
+	needsExactSnapshot := t.snapshot.isFixed() || t.statement.exposesSnapshot
+	return t.options.IsSingleQuery && t.retry.restartCount == 0 && !t.snapshot.isStale() && !needsExactSnapshot
 }
 
 // narrowValidity accounts for response, which belongs to the batch that recorded reads.
 func (t *transaction) narrowValidity(response *protocol.Response, reads []protocol.Read) {
-	t.validity.lastChange = max(t.validity.lastChange, response.LastChange)
+	t.reads.validity.lastChange = max(t.reads.validity.lastChange, response.LastChange)
 	skipped := response.SkippedPrepare
 	if skipped == 0 {
 		return
 	}
-	if !t.validity.hasSkipped() || skipped < t.validity.skippedPrepare {
-		t.validity.skippedPrepare = skipped
+	if !t.reads.validity.hasSkipped() || skipped < t.reads.validity.skippedPrepare {
+		t.reads.validity.skippedPrepare = skipped
 	}
 	for i := range reads {
 		reads[i].Timestamp = min(reads[i].Timestamp, skipped-1)
@@ -45,9 +45,9 @@ func (t *transaction) narrowValidity(response *protocol.Response, reads []protoc
 // maybeAwaitSkippedPrepares checks the reads at the snapshot if their validity interval is empty. That
 // restarts the statement, unless the skipped prepares abort.
 func (t *transaction) maybeAwaitSkippedPrepares(ctx context.Context) error {
-	lastChange := max(t.validity.lastChange, t.newestGlobalChange)
-	if !t.validity.hasSkipped() || lastChange < t.validity.skippedPrepare {
+	lastChange := max(t.reads.validity.lastChange, t.reads.newestGlobalChange)
+	if !t.reads.validity.hasSkipped() || lastChange < t.reads.validity.skippedPrepare {
 		return nil
 	}
-	return t.moveSnapshot(ctx, t.snapshot)
+	return t.moveSnapshot(ctx, t.snapshot.timestamp)
 }

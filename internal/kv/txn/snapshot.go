@@ -21,11 +21,9 @@ const (
 	maxReadOnlyReads = 100_000
 )
 
-func (t *transaction) isStale() bool { return t.uncertaintyLimit == 0 }
-
-func (t *transaction) setSnapshot(snapshot hlc.Timestamp) {
-	t.snapshot = snapshot
-	t.pins[snapshotPin].Store(int64(snapshot))
+func (t *transaction) setSnapshot(timestamp hlc.Timestamp) {
+	t.snapshot.timestamp = timestamp
+	t.pins[snapshotPin].Store(int64(timestamp))
 }
 
 // prepareToRead establishes a snapshot that satisfies the statement's bound, or a fresh one if
@@ -34,21 +32,24 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 	if t.failure != nil {
 		return t.failure
 	}
+	if err := t.meetSnapshotRequirement(ctx); err != nil {
+		return err
+	}
 	if err := t.enforceMemoryBudget(); err != nil {
 		return err
 	}
 	// A retry that locks its reads would otherwise fail on a stale one again.
-	if needsFresh || t.locksReads {
+	if needsFresh || t.retry.locksReads {
 		t.statement.MaxStaleness, t.statement.oldestSnapshot = 0, 0
 	}
 	switch {
-	case t.isStale() && t.statement.oldestSnapshot == 0:
+	case t.snapshot.isStale() && t.statement.oldestSnapshot == 0:
 		return t.takeSnapshot(ctx)
 	case t.mustReplaceSnapshot():
 		return t.replaceProvisionalSnapshot(ctx)
-	case t.options.ReadOnly && !t.omitsReads && len(t.reads) >= maxReadOnlyReads:
-		return t.fixSnapshot(ctx)
-	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > protocol.PinAge:
+	case t.options.ReadOnly && !t.reads.omitsSpans && len(t.reads.spans) >= maxReadOnlyReads:
+		return t.fixSnapshotAtLimit(ctx)
+	case t.snapshot.isUncertain() && t.gateway.host.Clock.Latest().Sub(t.snapshot.uncertaintyLimit) > protocol.PinAge:
 		// Flushed versions no longer tell whether they are uncertain, so none may be.
 		return t.endUncertainty(ctx)
 	}
@@ -70,27 +71,30 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 		t.attempts.Reset(t.id)
 		t.gateway.registry.add(&t.registration)
 	}
-	if bound := t.statement.MaxStaleness; bound > 0 && limit.Add(-bound) <= cmp.Or(t.snapshot, now) {
+	if bound := t.statement.MaxStaleness; bound > 0 && limit.Add(-bound) <= cmp.Or(t.snapshot.timestamp, now) {
 		t.statement.oldestSnapshot = max(limit.Add(-bound), 1)
-		t.setSnapshot(cmp.Or(t.snapshot, now))
+		t.setSnapshot(cmp.Or(t.snapshot.timestamp, now))
+		if t.snapshot.state == snapshotUnset {
+			t.snapshot.setState(snapshotStale)
+		}
 		return nil
 	}
 	// A query with a staleness bound reports its timestamp, which should not lie in the future.
 	// One that falls back to a default read has dropped its bound, but already has a snapshot.
-	avoidsUncertainty := t.history.failureCount > 0 && (t.options.ReadOnly || t.history.wasRemoteReader)
-	if avoidsUncertainty && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
+	avoidsUncertainty := t.retry.isRetry() && (t.options.ReadOnly || t.retry.history.wasRemoteReader)
+	if avoidsUncertainty && t.statement.MaxStaleness == 0 && t.snapshot.timestamp == 0 {
 		now = limit
 	}
 	isProvisional := !t.gateway.isClockConfirmed(now) // The move below may wait for the confirmation.
 	var err error
-	if t.snapshot == 0 {
+	if t.snapshot.timestamp == 0 {
 		t.setSnapshot(now)
 	} else {
-		t.wasStale = true
+		t.snapshot.wasStale = true
 		err = t.moveSnapshot(ctx, now)
 	}
-	if t.snapshot >= now {
-		t.uncertaintyLimit, t.isSnapshotProvisional = limit, isProvisional
+	if t.snapshot.timestamp >= now {
+		t.snapshot.markFresh(limit, isProvisional)
 		t.pins[uncertaintyLimitPin].Store(int64(limit))
 	}
 	if err == nil && t.mustReplaceSnapshot() {
@@ -102,76 +106,25 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 // verifyStaleReads stands in for the prepares of a transaction whose updates changed no value. Its
 // bounded-stale reads are valid at the snapshot, but an earlier commit may lie above that (S5).
 func (t *transaction) verifyStaleReads(ctx context.Context) error {
-	if !t.wasStale || !t.attempts.HasLocks() || t.snapshot >= t.uncertaintyLimit {
+	if !t.snapshot.wasStale || !t.attempts.HasLocks() || !t.snapshot.isUncertain() {
 		return nil
 	}
 	t.markStatementStart()
 	t.isCommitting = true
-	return t.moveSnapshot(ctx, t.uncertaintyLimit)
-}
-
-// FixSnapshot implements kv.Txn.
-func (t *transaction) FixSnapshot(ctx context.Context) error {
-	if t.statement.stats.HasSpeculated {
-		return kv.ErrRestartStatement // The client is about to see rows that rest on a guess.
-	}
-	if err := t.prepareToRead(ctx, false); err != nil {
-		return err
-	}
-	if t.activeView != nil && t.isRefreshDeferred() {
-		return nil // The snapshot of a view is fixed, and the deferred move could only conflict with it.
-	}
-	if err := t.CompleteRefresh(ctx); err != nil {
-		return err
-	}
-	if t.snapshot < t.uncertaintyLimit && !t.validity.hasSkipped() {
-		if err := t.endUncertainty(ctx); err != nil {
-			return err
-		}
-		if t.verifiesReadsAtLimit {
-			t.isSnapshotFixed = true
-			return nil
-		}
-	}
-	return t.fixSnapshot(ctx)
-}
-
-// FixFreshSnapshot implements kv.Txn.
-func (t *transaction) FixFreshSnapshot(ctx context.Context) error {
-	if err := t.FixSnapshot(ctx); err != nil || !t.wasStale {
-		return err
-	}
-	// FixSnapshot keeps a snapshot below the uncertainty limit if an earlier read has changed there.
-	return t.fixSnapshot(ctx)
-}
-
-// ExcludeLaterCommits implements kv.Txn.
-func (t *transaction) ExcludeLaterCommits(ctx context.Context) error {
-	return t.gateway.commitWait(ctx, t.snapshot)
-}
-
-func (t *transaction) fixSnapshot(ctx context.Context) error {
-	if t.snapshot < t.uncertaintyLimit || t.validity.hasSkipped() {
-		if err := t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit)); err != nil {
-			return err
-		}
-	}
-	t.isSnapshotFixed = true
-	t.omitsReads = t.omitsReads || t.options.ReadOnly && len(t.reads) >= maxReadOnlyReads
-	return nil
+	return t.moveSnapshot(ctx, t.snapshot.uncertaintyLimit)
 }
 
 // ReadTimestamp implements kv.Txn.
 func (t *transaction) ReadTimestamp() hlc.Timestamp {
-	if t.snapshot == 0 {
+	if t.snapshot.timestamp == 0 {
 		// The first snapshot waits, briefly, and fails only for the clock, which fails the commit too.
 		t.failure = t.takeSnapshot(context.Background())
 	}
 	t.statement.exposesSnapshot = true
-	if t.validity.hasSkipped() {
-		return t.validity.skippedPrepare - 1
+	if t.reads.validity.hasSkipped() {
+		return t.reads.validity.skippedPrepare - 1
 	}
-	return t.snapshot
+	return t.snapshot.timestamp
 }
 
 var errSnapshotKept = errors.New("txn: an earlier read prevents the move of the snapshot")
@@ -179,16 +132,17 @@ var errSnapshotKept = errors.New("txn: an earlier read prevents the move of the 
 // tryMoveSnapshot is moveSnapshot for a caller that has another way to read. If an earlier statement's read has
 // changed, a transaction that has only read gets errSnapshotKept and stays usable. One that writes could not commit.
 func (t *transaction) tryMoveSnapshot(ctx context.Context, target hlc.Timestamp) error {
-	t.mayKeepSnapshot = t.hasOnlyRead()
-	err := t.moveSnapshot(ctx, target)
-	t.mayKeepSnapshot = false
-	return err
+	return t.moveOrKeepSnapshot(ctx, target, t.hasOnlyRead())
 }
 
 // moveSnapshot makes target the snapshot if everything read so far is the same there. If only reads
 // of the current statement differ, it discards those and returns kv.ErrRestartStatement.
 func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) error {
-	if t.omitsReads {
+	return t.moveOrKeepSnapshot(ctx, target, false)
+}
+
+func (t *transaction) moveOrKeepSnapshot(ctx context.Context, target hlc.Timestamp, mayKeep bool) error {
+	if t.reads.omitsSpans {
 		return t.fail(newSerializationError("a snapshot that is no longer available"))
 	}
 	t.pins[targetPin].Store(int64(target))
@@ -199,22 +153,22 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	t.pins[targetPin].Store(int64(target))
 	// Locked reads are checked too. A leader change or an eviction may have dropped their locks, and
 	// although the prepare would notice, the client would have seen two snapshots by then.
-	needsCheck := func(read *protocol.Read) bool { return read.Timestamp < target || target < t.snapshot }
-	changed, err := t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck)
+	needsCheck := func(read *protocol.Read) bool { return read.Timestamp < target || target < t.snapshot.timestamp }
+	changed, err := t.findChangedRead(ctx, t.reads.spans[:t.statement.firstRead], target, needsCheck)
 	if err != nil {
 		return err
 	}
 	isNarrowed := false
-	if changed != nil && isGlobalRead(*changed) && target >= t.snapshot {
+	if changed != nil && isGlobalRead(*changed) && target >= t.snapshot.timestamp {
 		isNarrowed = t.narrowSchemaRead()
 	}
 	if isNarrowed {
-		changed, err = t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck)
+		changed, err = t.findChangedRead(ctx, t.reads.spans[:t.statement.firstRead], target, needsCheck)
 		if err != nil {
 			return err
 		}
 	}
-	if changed != nil && t.mayKeepSnapshot {
+	if changed != nil && mayKeep {
 		return errSnapshotKept
 	}
 	if changed != nil {
@@ -223,19 +177,19 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
 	// returned. Global rows come from this node's replica alone.
 	isRegional := func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome }
-	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], isRegional)
+	mayBeNewer := target < t.snapshot.timestamp && slices.ContainsFunc(t.reads.spans[t.statement.firstRead:], isRegional)
 	isValid := false
 	// The rest of the statement could use a part of the old schema that is not among the reads.
 	needsNewSchema := isNarrowed && !t.isCommitting && !t.options.SchemaUser.VerifiesSchemaUse()
 	if !needsNewSchema && !t.statement.exposesSnapshot && !mayBeNewer {
-		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
+		changed, err := t.findChangedRead(ctx, t.reads.spans[t.statement.firstRead:], target, needsCheck)
 		if err != nil {
 			return err
 		}
 		isValid = changed == nil
 	}
 	t.setSnapshot(target)
-	t.validity.skippedPrepare = 0
+	t.reads.validity.skippedPrepare = 0
 	if isValid {
 		return nil
 	}
@@ -245,26 +199,26 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 // discardReads forgets the reads from index on.
 func (t *transaction) discardReads(index int) {
 	invariant.Assert(index >= t.statement.firstRead, "the reads of earlier statements are never discarded")
-	for _, discarded := range t.reads[index:] {
+	for _, discarded := range t.reads.spans[index:] {
 		t.byteCount -= getReadSize(discarded)
 	}
-	t.reads = slices.Delete(t.reads, index, len(t.reads))
+	t.reads.spans = slices.Delete(t.reads.spans, index, len(t.reads.spans))
 }
 
 func (t *transaction) restartStatement() error {
-	t.statement.lockedAhead, t.statementLocks.isRestarting = nil, true
+	t.statement.lockedAhead, t.locks.statement.isRestarting = nil, true
 	t.discardReads(t.statement.firstRead)
-	t.requiredLocks = t.requiredLocks[:t.statement.firstRequiredLock]
-	t.conditions = slices.Delete(t.conditions, t.statement.firstCondition, len(t.conditions))
-	t.lockedRow = lockedRow{}
+	t.locks.required = t.locks.required[:t.statement.firstRequiredLock]
+	t.reads.conditions = slices.Delete(t.reads.conditions, t.statement.firstCondition, len(t.reads.conditions))
+	t.locks.lastRow = lockedRow{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
-	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
-	t.restartCount++
+	t.reads.hasSchema = t.reads.hasSchema && !t.statement.readsSchema
+	t.retry.restartCount++
 	t.statement.hasFailedFetch = t.activeView != nil
-	if t.restartCount >= restartsBeforeEscalation && !t.isStale() {
-		t.locksReads = !t.options.ReadOnly
-		if t.options.ReadOnly && len(t.reads) == 0 {
-			t.setSnapshot(max(t.snapshot, t.uncertaintyLimit))
+	if t.retry.restartCount >= restartsBeforeEscalation && !t.snapshot.isStale() {
+		t.retry.locksReads = !t.options.ReadOnly
+		if t.options.ReadOnly && len(t.reads.spans) == 0 {
+			t.setSnapshot(max(t.snapshot.timestamp, t.snapshot.uncertaintyLimit))
 		}
 	}
 	return kv.ErrRestartStatement
@@ -273,10 +227,10 @@ func (t *transaction) restartStatement() error {
 // commitWaitForReads holds a default read until every clock has passed the global changes that it
 // reflects, so that no later read misses them (S6).
 func (t *transaction) commitWaitForReads(ctx context.Context) error {
-	if t.isStale() {
+	if t.snapshot.isStale() {
 		return nil
 	}
-	return t.gateway.commitWait(ctx, t.newestGlobalChange)
+	return t.gateway.commitWait(ctx, t.reads.newestGlobalChange)
 }
 
 // commitWait waits until every clock has passed timestamp.

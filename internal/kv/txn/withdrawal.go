@@ -20,42 +20,24 @@ const (
 // deadlockRetryDelay paces the requests for a key whose leader reports a deadlock at once.
 const deadlockRetryDelay = 10 * time.Millisecond
 
-// statementLocks describes the lock requests of the current statement, across its restarts.
-type statementLocks struct {
-	firstRequest    protocol.RequestNumber
-	hasEarlierLocks bool
-	hasYielded      bool
-	isRestarting    bool
-}
-
-func (t *transaction) beginStatementLocks() {
-	if !t.statementLocks.isRestarting {
-		t.requestNumber++
-		t.statementLocks = statementLocks{
-			firstRequest: t.requestNumber, hasEarlierLocks: t.requiresLocks && t.hasExactLock,
-		}
-	}
-	t.statementLocks.isRestarting = false
-}
-
 // withdrawRequests makes the leaders forget the lock requests from first on. No recorded read may rely on those.
 func (t *transaction) withdrawRequests(first protocol.RequestNumber) {
-	t.sendNotice(t.attempts.WithdrawRequests(protocol.RequestRange{First: first, Last: t.requestNumber}))
-	t.requestNumber++
+	t.sendNotice(t.attempts.WithdrawRequests(protocol.RequestRange{First: first, Last: t.locks.requestNumber}))
+	t.locks.requestNumber++
 }
 
 // yieldKey releases the locks of a statement whose call victim has lost the race for a key, and restarts the statement.
 func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
-	if !t.statementLocks.hasEarlierLocks {
+	if !t.locks.statement.hasEarlierLocks {
 		t.releaseLocks()
 		return t.restartStatement()
 	}
-	t.statementLocks.hasYielded = true
+	t.locks.statement.hasYielded = true
 	restart := t.restartStatement()
-	t.withdrawRequests(t.statementLocks.firstRequest)
+	t.withdrawRequests(t.locks.statement.firstRequest)
 	if err := t.awaitKey(ctx, victim.Group, bytes.Clone(victim.Response.Contested.Span.Start)); err != nil {
-		t.statementLocks.isRestarting = false
-		t.withdrawRequests(t.requestNumber)
+		t.locks.statement.isRestarting = false
+		t.withdrawRequests(t.locks.requestNumber)
 		return err
 	}
 	return restart
@@ -66,7 +48,7 @@ func (t *transaction) awaitKey(ctx context.Context, group kv.GroupID, key []byte
 	withdrawnAt := time.Now()
 	for deadlockCount := 0; ; deadlockCount++ {
 		isFinal := deadlockCount >= maxOutdatedDeadlocks && time.Since(withdrawnAt) >= maxWithdrawalDelay
-		t.requestNumber++
+		t.locks.requestNumber++
 		batch := &readBatch{template: t.newReadTemplate(kv.ReadOptions{Lock: kv.LockWait})}
 		c := batch.findCall(group, key)
 		c.read.Keys = append(c.read.Keys, key)

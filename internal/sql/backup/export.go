@@ -23,7 +23,7 @@ const (
 
 // Export writes the snapshot of txn, a read-only transaction that has read catalog, to output.
 func Export(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, origin Origin, output io.Writer) error {
-	if err := txn.FixSnapshot(ctx); err != nil {
+	if err := txn.RequireSnapshot(ctx, kv.FixedSnapshot); err != nil {
 		return err
 	}
 	manifest := &Manifest{Origin: origin, SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitChanges(catalog)}

@@ -59,7 +59,7 @@ func readSnapshot(t *testing.T, store kv.Store, read func(kv.Txn, *schema.Catalo
 	txn := store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
 	txn.BeginStatement(kv.StatementOptions{})
-	fixErr := txn.FixSnapshot(t.Context())
+	fixErr := txn.RequireSnapshot(t.Context(), kv.FixedSnapshot)
 	catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)
 	if err = errors.Join(fixErr, err); err == nil {
 		err = read(txn, catalog)

@@ -17,7 +17,7 @@ func readTable(t *testing.T, store kv.Store, read func(kv.Txn, *schema.Table)) {
 	t.Helper()
 	err := kv.RunTransaction(t.Context(), store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		return pgerror.Catch(func() {
-			pgerror.Raise(txn.FixSnapshot(t.Context()))
+			pgerror.Raise(txn.RequireSnapshot(t.Context(), kv.FixedSnapshot))
 			read(txn, pgerror.Must(new(schema.Cache).GetCatalog(t.Context(), txn)).FindTable(schema.PublicNamespaceOID, "t"))
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
@@ -54,6 +55,10 @@ func (x *Executor) chooseStart(st *Statement, effects Effects) sqltxn.StatementS
 	if request := &t.Request; request.IsSingleStatement {
 		start.Txn.ReadOnly, start.Txn.IsSingleQuery = !start.MayWrite, !start.MayWrite
 		start.Txn.Forwardable = start.MayWrite && !request.IsLocal && !t.Locks.HasGrants()
+	} else if start.MayWrite {
+		start.Locks = kv.VerifiedLocks
+	} else {
+		start.Locks = kv.LocksAfterHolds // A later write may reuse the learned locks of a query.
 	}
 	start.Txn.MaySpeculate = t.Request.IsSingleStatement && effects.Has(MaySpeculate) &&
 		!t.Request.ForbidsSpeculation && !t.Request.IsIrreversible
@@ -80,13 +85,6 @@ func (x *Executor) preparePlan(plan *Plan, literalEnv *types.Env, values []types
 	if err != nil {
 		return nil, err
 	}
-	// The locks of a single statement end before the client can act on them.
-	if !t.Request.IsSingleStatement {
-		if plan.Writes {
-			c.Txn.RequireLocks()
-		}
-		c.Txn.ExcludeHolds() // That includes queries, because a later write may reuse their learned locks.
-	}
 	if err := t.UseTables(plan.tableLocks); err != nil {
 		return nil, err
 	}
@@ -95,7 +93,7 @@ func (x *Executor) preparePlan(plan *Plan, literalEnv *types.Env, values []types
 	}
 	// A deferred move may restart the statement, which a session-level lock rules out.
 	if plan.HasAdvisoryCalls() && len(plan.Accesses) > 0 {
-		return plan, c.Txn.CompleteRefresh(c.Ctx)
+		return plan, c.Txn.RequireSnapshot(c.Ctx, kv.UndeferredSnapshot)
 	}
 	return plan, nil
 }

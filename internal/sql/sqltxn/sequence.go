@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -211,7 +212,7 @@ func (q *Sequences) assignPosition(ctx context.Context, relation *schema.Table, 
 	}
 	// No commit follows that would validate the stale reads on which position may depend.
 	if q.txn.hasStaleQueries {
-		if err := q.txn.execution.Txn.FixFreshSnapshot(ctx); err != nil {
+		if err := q.txn.execution.Txn.RequireSnapshot(ctx, kv.FixedFreshSnapshot); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ type StatementStart struct {
 	// Txn applies if the statement is the first of its kv.Txn.
 	Txn      kv.TxnOptions
 	MayWrite bool
+	Locks    kv.LockRequirement
 	// Staleness, if positive, lets reads lag by that much.
 	Staleness time.Duration
 	// IsSchemaChange exempts the statement from the setting local_only.
@@ -58,12 +59,13 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	if t.settings.IsLocalOnly && !start.IsSchemaChange {
 		c.AddKeyChecker(localOnlyChecker{t})
 	}
-	t.ContinueStatement(*options)
+	initialOptions := *options // A continued statement must not repeat the requirements.
+	initialOptions.Snapshot, initialOptions.Locks = t.chooseSnapshot(start, isFirst), start.Locks
+	t.ContinueStatement(initialOptions)
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
-	if err := t.prepareSnapshot(start.MayWrite, start.Staleness, isFirst); err != nil {
-		return err
-	}
-	return t.Schema.loadCatalog(start.Staleness, isFirst)
+	err := t.Schema.loadCatalog(start.Staleness, isFirst)
+	t.isSnapshotOutdated = t.isSnapshotOutdated && err != nil
+	return err
 }
 
 // ContinueStatement starts a statement of the kv.Txn that keeps the schema: the next part of one that began with options.
@@ -75,23 +77,19 @@ func (t *Transaction) ContinueStatement(options kv.StatementOptions) {
 	t.markWrites(&t.retries.statementStart)
 }
 
-func (t *Transaction) prepareSnapshot(mayWrite bool, staleness time.Duration, isFirst bool) error {
-	ctx, txn := t.execution.Ctx, t.execution.Txn
-	if isFirst && staleness == 0 && t.IsDumping() {
-		if err := txn.FixSnapshot(ctx); err != nil {
-			return err
-		}
+func (t *Transaction) chooseSnapshot(start StatementStart, isFirst bool) kv.SnapshotRequirement {
+	mayDefer := !start.MayWrite && start.Staleness == 0
+	switch {
+	case isFirst && start.Staleness == 0 && t.IsDumping():
+		return kv.FixedSnapshot
+	case t.isSnapshotOutdated && mayDefer:
+		return kv.RefreshedSnapshot
+	case t.isSnapshotOutdated:
+		return kv.CurrentSnapshot
+	case mayDefer:
+		return kv.AnySnapshot
 	}
-	if t.isSnapshotOutdated {
-		if err := txn.RefreshSnapshot(ctx); err != nil {
-			return err
-		}
-		t.isSnapshotOutdated = false
-	}
-	if mayWrite || staleness > 0 {
-		return txn.CompleteRefresh(ctx)
-	}
-	return nil
+	return kv.UndeferredSnapshot
 }
 
 // IsDumping reports whether the transaction is that of pg_dump, which reads the whole schema first and never retries.

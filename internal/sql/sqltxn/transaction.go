@@ -182,17 +182,14 @@ func (t *Transaction) beginTxn(options kv.TxnOptions) {
 	allowsWrites := func(restorable Savepoint) bool { return !restorable.isReadOnly }
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && !slices.ContainsFunc(t.savepoints, allowsWrites)
 	options.ProcessID, options.SchemaUser = t.ProcessID, &t.Schema
-	options.IsInteractive = t.phase == Explicit && !t.isPipelined
+	// A hot row refuses only interactive transactions (53400). HasSentCommit covers the blocks that could not be replayed.
+	options.IsInteractive = t.phase == Explicit && !t.isPipelined && !t.client.HasSentCommit(false)
 	t.Schema.used.Reset()
 	t.Schema.hasSavedChanges, t.Schema.pendingChanges = false, ddl.Pending{}
 	t.execution.SerialRecordReads = t.execution.SerialRecordReads[:0]
 	t.execution.Txn = t.store.Begin(options)
 	t.txnCount, t.txnStart = t.txnCount+1, t.execution.Txn.Savepoint()
 	t.countedStats, t.isSnapshotOutdated, t.hasReturnedTimestamp = kv.Stats{}, false, false
-	// A hot row refuses only interactive transactions (53400). This covers the blocks that could not be replayed.
-	if t.phase == Explicit && t.client.HasSentCommit(false) {
-		t.execution.Txn.ExemptFromBudget()
-	}
 }
 
 // DiscardTxn rolls back the kv.Txn, if there is one. The next statement that uses data begins another.

@@ -200,10 +200,7 @@ func (s *Sequences) MaybeStartRun(
 		return err // The statement has used up its unavailable timeout.
 	}
 	// After another failure, CheckDraw writes the record in caller.
-	if err := caller.RefreshSnapshot(ctx); err != nil {
-		return err
-	}
-	return caller.CompleteRefresh(ctx)
+	return caller.RequireSnapshot(ctx, kv.CurrentSnapshot)
 }
 
 func (r *SerialRecord) needsRun(draw Draw) bool { return draw.Run != r.run && draw.Run != 0 }
