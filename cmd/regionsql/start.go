@@ -14,7 +14,6 @@ import (
 	"regionsql/internal/base/memory"
 	"regionsql/internal/hlc"
 	"regionsql/internal/placement"
-	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/storage"
 	"regionsql/internal/tools/localcluster"
@@ -27,14 +26,14 @@ const (
 )
 
 type startOptions struct {
-	config          server.Config
-	security        securityFlags
-	maxClockOffset  time.Duration
-	logLevel        slog.Level
-	logsJSON        bool
-	simDirectory    string
-	simNode         int
-	acceptsDataLoss bool
+	config         server.Config
+	security       securityFlags
+	maxClockOffset time.Duration
+	logLevel       slog.Level
+	logsJSON       bool
+	simDirectory   string
+	simNode        int
+	diskCheck      string
 	// disablesEventLoop gives each connection a goroutine, so that a statement which blocks unexpectedly never
 	// delays another. It is off because that costs CPU and tail latency under load. Turn it on in a sandbox that
 	// emulates epoll or timerfd poorly. journal/design/event-loop.md has the comparison.
@@ -85,10 +84,8 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 		"silence after which a node's replicas are rebuilt on other nodes")
 	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false,
 		"do not move leaders, replicas or ranges by load or size")
-	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
-		"voters that must confirm after a reboot that the disk is current: all, "+
-			"or majority (unsafe if it was restored from a snapshot)")
-	flags.BoolVar(&o.acceptsDataLoss, "accept-data-loss", false, "confirm --disk-check majority")
+	flags.StringVar(&o.diskCheck, "disk-check", "all", "")
+	flags.Lookup("disk-check").Hidden = true // Command lines of 0.3.0 may have it.
 	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false,
 		"run each connection on a goroutine, which takes more CPU")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
@@ -110,9 +107,9 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 		return config, fmt.Errorf("--cache-size must be at least %v", new(byteSize(storage.MinCacheBytes)))
 	case config.Placement.DeadNodeTimeout <= 0 || config.MaxConnections < 0:
 		return config, errors.New("--dead-node-timeout must be positive, and --max-connections must not be negative")
-	case config.DiskCheck == replication.DiskCheckMajority && !o.acceptsDataLoss:
-		return config, errors.New("--disk-check majority can lose acknowledged commits if this disk was restored " +
-			"from a copy or snapshot; add --accept-data-loss to confirm it")
+	case o.diskCheck != "all":
+		return config, fmt.Errorf("--disk-check %s is not supported: remove the flag, and run "+
+			"`regionsql region recover` if a group waits for a voter that is lost", o.diskCheck)
 	}
 	if config.Certificates, err = o.security.loadCertificates(); err != nil {
 		return config, err
@@ -155,8 +152,6 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	memory.ConfigureMalloc()
 	memory.ManageHeap(ctx, config.CacheBytes)
 	config.ReadKernelClockError = server.ReadKernelClockError
-	config.PersistentMarkers = server.MarkerFiles{}
-	config.OtherLogMarkers = server.OpenOtherLogMarkers(config.DataDirectory)
 	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {
 		config.WitnessMarker, err = server.OpenWitnessMarker(config.DataDirectory)
 	}
@@ -165,7 +160,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 		config.ReadUptime = server.ReadUptime
 	}
 	if err != nil {
-		config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)
+		config.Logger.Warn("without shared memory, all other voters must confirm the disk after each crash", "error", err)
 	}
 	node, err := server.Start(config)
 	if err != nil {

@@ -42,7 +42,7 @@ func TestNodeCommandsRejectBadArguments(t *testing.T) {
 		"start --insecure --cache-size much":                "512MiB",
 		"start --insecure --cache-size 1KB":                 "at least 8.0 MiB",
 		"start --insecure --max-clock-offset 0":             "--max-clock-offset",
-		"start --insecure --disk-check majority":            "--accept-data-loss",
+		"start --insecure --disk-check majority":            "region recover",
 		"start --insecure --region global":                  "invalid region",
 		"start --insecure --advertise 0.0.0.0:7400":         "must name a host",
 		"init --insecure --voters 4":                        "3 or 5",

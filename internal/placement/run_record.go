@@ -33,7 +33,7 @@ func (r *runRecord) Code(c *codec.Codec) {
 func (c *Controller) RecordStart(ctx context.Context, run uint64) (previousStop replication.StopRecord, err error) {
 	err = c.updateRunRecord(ctx, c.Host.Node, func(record *runRecord) {
 		if record.run != run {
-			*record = runRecord{run: run, stop: c.Replication.GetStartRecord(record.stop), previousStop: record.stop}
+			*record = runRecord{run: run, stop: c.Replication.PrepareStartRecord(record.stop), previousStop: record.stop}
 		}
 		previousStop = record.previousStop
 	})

@@ -49,9 +49,6 @@ type testNode struct {
 	skew             time.Duration
 	marker           LogMarker // survives crash, but not reboot
 	witnessMarker    WitnessMarker
-	otherMarkers     []*LogMarker
-	savedMarkers     testPersistentMarkers
-	diskCheck        DiskCheck
 	usesStopRecords  bool
 	queueDelay       atomic.Int64
 	syncDelay        atomic.Int64 // of the write-ahead log
@@ -146,8 +143,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
 		WitnessDirectory: "/witness", WitnessMarker: &n.witnessMarker,
-		LogMarker: &n.marker, OtherLogMarkers: n.otherMarkers, PersistentMarkers: &n.savedMarkers,
-		DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
+		LogMarker: &n.marker, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}

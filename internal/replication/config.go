@@ -37,14 +37,10 @@ type Config struct {
 	SegmentSize int64
 	// LogMarker is what the previous process on this machine left, or the zero value. It must not be nil.
 	LogMarker *LogMarker
-	// OtherLogMarkers are those of the machine's other data directories, some of which may be copies of this one.
-	OtherLogMarkers []*LogMarker
 	// WitnessMarker has the lifetime of LogMarker. It must not be nil.
 	WitnessMarker *WitnessMarker
-	// PersistentMarkers may be nil.
-	PersistentMarkers PersistentMarkers
-	DiskCheck         DiskCheck
-	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.ConsumeStopRecord.
+	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.PrepareStartRecord
+	// and Manager.ConsumeStopRecord.
 	UsesStopRecords bool
 	// MeasureDisk, unless nil, returns the free space of the disk and the size of its reserve.
 	MeasureDisk func() (freeBytes, reservedBytes uint64)

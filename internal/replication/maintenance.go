@@ -160,7 +160,7 @@ func (m *Manager) compactLogs(t tick) error {
 	m.addDiskRecord()
 	m.addCeilingRecord()
 	for _, p := range m.peers {
-		m.addProgressRecord(p)
+		m.addObservationRecords(p)
 	}
 	for _, log := range logs {
 		m.writer.addRecord(log.getBaseRecord())

@@ -115,9 +115,6 @@ func Open(config Config) (*Manager, error) {
 		m.tasks.Go(func() { config.Scheduler.RunTask(run) })
 	}
 	m.tasks.Go(m.runMaintenance)
-	if config.PersistentMarkers != nil {
-		go m.maintainPersistentMarker()
-	}
 	config.Transport.Handle(protocol.MethodEnvelope, m.handleEnvelope)
 	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
 	config.Transport.Handle(protocol.MethodConfirmRedundancy, m.handleRedundancyRequest)

@@ -106,7 +106,7 @@ func isLogMessage(messageType raftpb.MessageType) bool {
 func (m *member) receive(message *raftMessage) {
 	if !m.mayParticipate() {
 		if message.Type == raftpb.MsgHeartbeat {
-			m.group.sendControl(getNode(message.From), new(logEndRequest))
+			m.requestLogEnd(getNode(message.From))
 		}
 		return
 	}

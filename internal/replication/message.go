@@ -233,10 +233,11 @@ func (r *lagReport) Code(c *codec.Codec) { codec.Int(c, &r.lag) }
 
 // diskCheckResult tells a process whether its disk is older than the sender remembers (S12).
 type diskCheckResult struct {
-	process       uint32
-	isRolledBack  bool
-	needsReply    bool // the sender waits for the recipient's check result
-	needsObserver bool // the recipient must save the sender's progress
+	process        uint32
+	isRolledBack   bool
+	isProofRefuted bool // the sender has confirmed a process of another copy of the disk
+	needsReply     bool // the sender waits for the recipient's check result
+	needsObserver  bool // the recipient must save the sender's progress
 }
 
 func (*diskCheckResult) getKind() messageKind { return kindDiskCheckResult }
@@ -244,16 +245,19 @@ func (*diskCheckResult) getKind() messageKind { return kindDiskCheckResult }
 func (v *diskCheckResult) Code(c *codec.Codec) {
 	codec.Uint(c, &v.process)
 	codec.Bool(c, &v.isRolledBack)
+	codec.Bool(c, &v.isProofRefuted)
 	codec.Bool(c, &v.needsReply)
 	codec.Bool(c, &v.needsObserver)
 }
 
 // logEndRequest is sent by a recovered member that is not yet verified.
-type logEndRequest struct{}
+type logEndRequest struct {
+	provenProcesses []uint32 // from Manager.listProvenProcesses
+}
 
 func (*logEndRequest) getKind() messageKind { return kindLogEndRequest }
 
-func (*logEndRequest) Code(*codec.Codec) {}
+func (r *logEndRequest) Code(c *codec.Codec) { codec.Slice(c, &r.provenProcesses, codec.Uint) }
 
 // logEndReply describes the sender's Raft log; it is zero if there is none.
 type logEndReply struct {

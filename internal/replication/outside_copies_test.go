@@ -7,7 +7,7 @@ import (
 	"regionsql/internal/kv"
 )
 
-// Node 2 returns from a snapshot of its whole machine, whose markers agree with its disk.
+// Node 2 returns from a snapshot of its whole machine, including the marker in its memory.
 func TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes(t *testing.T) {
 	// Each function stops one voter, which then lacks the later commits. Node 2 and the third voter go on.
 	for name, stopVoter := range map[string]func(*cluster) kv.NodeID{
@@ -29,12 +29,11 @@ func TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWitnessedGroup(t, func(t *testing.T, c *cluster) {
 				stopped := stopVoter(c)
-				node, older := c.nodes[2], c.copyDisk(2)
+				restoreMachine := c.snapshotMachine(2)
 				c.write(regionalGroup, 3, 10)
 				c.waitForReports(5)
-				c.reboot(c.listNodes()...)
-				node.disk, node.diskCheck, c.nodes[stopped].diskCheck = older, DiskCheckMajority, DiskCheckMajority
-				node.savedMarkers.sequences.Clear()
+				c.crash(c.listNodes()...)
+				restoreMachine()
 				for _, id := range c.listNodes()[3:] { // They forget the progress of node 2.
 					c.requireNoError(c.nodes[id].disk.RemoveAll("/wal"))
 				}

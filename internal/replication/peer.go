@@ -131,7 +131,7 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 	case *diskCheckResult:
 		m.handleDiskCheckResult(from, body)
 	case *logEndRequest:
-		m.handleLogEndRequest(from, message.group)
+		m.handleLogEndRequest(from, message.group, body)
 	case *raftMessage:
 		m.detectLostMember(message.group, body)
 	case *copyStateRequest:

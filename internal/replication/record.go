@@ -19,16 +19,18 @@ const (
 	recordProgress
 	recordCeiling
 	recordAncestry
+	recordConfirmation
 )
 
 var recordConstructors = [...]func() record{
-	recordEntries:  func() record { return new(entriesRecord) },
-	recordBase:     func() record { return new(baseRecord) },
-	recordDiscard:  func() record { return new(discardRecord) },
-	recordDisk:     func() record { return new(diskRecord) },
-	recordProgress: func() record { return new(progressRecord) },
-	recordCeiling:  func() record { return new(ceilingRecord) },
-	recordAncestry: func() record { return new(ancestryRecord) },
+	recordEntries:      func() record { return new(entriesRecord) },
+	recordBase:         func() record { return new(baseRecord) },
+	recordDiscard:      func() record { return new(discardRecord) },
+	recordDisk:         func() record { return new(diskRecord) },
+	recordProgress:     func() record { return new(progressRecord) },
+	recordCeiling:      func() record { return new(ceilingRecord) },
+	recordAncestry:     func() record { return new(ancestryRecord) },
+	recordConfirmation: func() record { return new(confirmationRecord) },
 }
 
 type record interface {

@@ -17,13 +17,14 @@ import (
 // recovery accumulates the records of the write-ahead log. After a truncation, a group's entries can
 // precede its first base record.
 type recovery struct {
-	disk         diskRecord
-	ceiling      hlc.Timestamp
-	starts       []processStart
-	recentStarts []processStart
-	joinedGroups map[kv.GroupID]bool
-	groups       map[kv.GroupID]*recoveredGroup
-	observations map[kv.NodeID]*progressRecord
+	disk          diskRecord
+	ceiling       hlc.Timestamp
+	starts        []processStart
+	recentStarts  []processStart
+	joinedGroups  map[kv.GroupID]bool
+	groups        map[kv.GroupID]*recoveredGroup
+	observations  map[kv.NodeID]*progressRecord
+	confirmations map[kv.NodeID][]diskProgress
 }
 
 type recoveredGroup struct {
@@ -34,7 +35,7 @@ type recoveredGroup struct {
 func newRecovery() *recovery {
 	return &recovery{
 		joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{},
-		observations: map[kv.NodeID]*progressRecord{},
+		observations: map[kv.NodeID]*progressRecord{}, confirmations: map[kv.NodeID][]diskProgress{},
 	}
 }
 
@@ -93,14 +94,13 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
-	m.compareMarkers()
-	m.comparePersistentMarker() // A copy that ran with other shared memory has not revoked this log's proof.
-	isCurrent := markedEnd.isReachedBy(m.recoveredEnd) && !m.isKnownOlder
+	isCurrent := markedEnd.isReachedBy(m.recoveredEnd)
 	if m.disk == 0 {
 		m.drawDiskIdentity()
 	} else if isCurrent {
 		m.provenProcess = uint64(m.process)
 	}
+	m.awaitsStartRecord = m.config.UsesStopRecords
 	if m.config.UsesStopRecords && (mayHaveStopRecord || !isCurrent) {
 		m.stopRecord = stopRecordPending
 	}
@@ -108,6 +108,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	for node, saved := range r.observations {
 		m.getPeer(node).observation = observation{
 			progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks,
+			confirmations: r.confirmations[node],
 		}
 	}
 	m.writer = logWriter{log: log, wake: eventloop.NewSignal()}
@@ -187,6 +188,8 @@ func (r *recovery) replayRecord(decoded record) {
 		}
 	case *progressRecord:
 		r.observations[decoded.node] = decoded
+	case *confirmationRecord:
+		r.confirmations[decoded.node] = decoded.confirmations
 	case *ceilingRecord:
 		r.ceiling = decoded.ceiling
 	case *ancestryRecord:

@@ -39,18 +39,16 @@ type diskIdentity struct {
 	joinedGroups map[kv.GroupID]bool
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
-	// isKnownOlder means that a marker on this machine records frames that the log lacked at a start.
-	isKnownOlder bool
-	// lacksSavedFrame means that the persistent marker is such a marker.
-	lacksSavedFrame bool
 	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
 	unprovenStarts []processStart
 	// recentStarts lists the latest earlier processes of the log, proven or not, oldest first.
 	recentStarts []processStart
 	// recoveredEnd is the end of the log that this process found.
-	recoveredEnd  StopRecord
-	stopRecord    stopRecordState
-	observerNodes []kv.NodeID
+	recoveredEnd StopRecord
+	stopRecord   stopRecordState
+	// awaitsStartRecord is set until the global group has stored the start of this process.
+	awaitsStartRecord bool
+	observerNodes     []kv.NodeID
 	// observedPeers lists the peers whose progress this node saves.
 	observedPeers []*peer
 }
@@ -75,8 +73,9 @@ type observation struct {
 	isObserved              bool
 	hasAcceptedDisk         bool
 	resultSentAt            time.Duration
-	// This node's log frame confirmationSequence has the progress of confirmedProcess.
-	confirmedProcess     uint32
+	// confirmations holds the last confirmed process of each disk, oldest first. This node's log frame
+	// confirmationSequence has them.
+	confirmations        []diskProgress
 	confirmationSequence uint64
 }
 
@@ -113,6 +112,9 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 		sender.sequence = max(sender.sequence, known.sequence)
 	}
 	from.progress, from.admittedAt, from.receivedMirrorSequence = sender, m.now, 0
+	if from.getConfirmedProcess() == 0 {
+		m.confirmProcess(from) // The sender's members may have been verified before this node joined their groups.
+	}
 	return true
 }
 
@@ -185,6 +187,8 @@ func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
 	from.hasAcceptedDisk = !incoming.isRolledBack
 	if incoming.isRolledBack {
 		m.abandonDisk("a peer remembers log frames that are missing", from.id)
+	} else if incoming.isProofRefuted && m.provenProcess != 0 {
+		m.revokeProof()
 	}
 }
 
@@ -203,6 +207,7 @@ func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
 		m.writer.addRecord(&discardRecord{group})
 	}
 	clear(m.unstartedLogs)
+	m.recentStarts = append(m.recentStarts, processStart{m.process, m.startSequence}) // The start record may name it.
 	m.drawDiskIdentity()
 	m.addDiskRecord()
 }
@@ -230,14 +235,4 @@ func (m *Manager) addProgressRecords() {
 func (m *Manager) addProgressRecord(p *peer) {
 	p.savedProgress = p.progress
 	m.writer.addRecord(&progressRecord{p.id, p.progress, p.previousDisks})
-}
-
-// ensureProcessSaved reports whether this node's log has the current process of p, and otherwise starts to write it.
-// A voter that forgot a process that it has confirmed would also confirm the copy of the disk that this started from.
-func (m *Manager) ensureProcessSaved(p *peer) bool {
-	if p.confirmedProcess != p.progress.process {
-		m.addProgressRecord(p)
-		p.confirmedProcess, p.confirmationSequence = p.progress.process, m.writer.pendingSequence
-	}
-	return m.writer.durableSequence >= p.confirmationSequence
 }

@@ -5,13 +5,13 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/testutil"
 )
 
 // flipLogByte corrupts the newest segment, at a position chosen from the length of its written part.
@@ -91,10 +91,7 @@ func TestS12OlderDiskIsDetectedAfterItHasRunAlone(t *testing.T) {
 					c.nodes[2].disk = older
 				}
 				c.start(2)
-				for range 1000 { // It writes more frames than it has lost.
-					c.nodes[2].manager.lock()
-					c.requireNoError(c.nodes[2].manager.syncAndUnlock())
-				}
+				c.writeEmptyFrames(2, 1000) // It writes more frames than it has lost.
 				c.crash(2)
 				c.start(2, 3)
 				time.Sleep(5 * time.Second)
@@ -302,14 +299,12 @@ func TestDiskIsProvedAgainAfterAReboot(t *testing.T) {
 	})
 }
 
-func TestRebootBesideADeadVoterNeedsTheMajorityCheck(t *testing.T) {
+func TestRebootedVoterWaitsForADeadOne(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		c.reboot(1, 2, 4)
 		c.start(2)
 		c.requireNoLeader(2 * logEndTimeout)
-		c.crash(2)
-		c.nodes[2].diskCheck = DiskCheckMajority
-		c.start(2)
+		c.start(1)
 		c.write(regionalGroup, 1, 10)
 	})
 }
@@ -409,228 +404,13 @@ func TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow(t *testing.T) {
 	})
 }
 
-// switchPath makes the crashed node n start from another path, whose marker is other. other becomes that of the former.
-func (n *testNode) switchPath(other *LogMarker) {
-	other.process.Store(n.marker.process.Swap(other.process.Load()))
-	other.sequence.Store(n.marker.sequence.Swap(other.sequence.Load()))
-	n.otherMarkers = []*LogMarker{other}
-}
-
-func TestS12OriginalDirectoryIsSuspectAfterItsCopyHasRun(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(2, 3)
-		node, original, otherMarker := c.nodes[2], c.copyDisk(2), new(LogMarker)
-		node.switchPath(otherMarker)
-		node.diskCheck = DiskCheckMajority
-		c.start(2)
+func TestS12MarkerExposesAnOlderDiskOfAnOnlyVoter(t *testing.T) {
+	runCluster(t, 1, []int{1}, func(t *testing.T, c *cluster) {
+		c.createGroup(regionalGroup, c.listNodes())
+		node, older := c.nodes[1], c.copyDisk(1)
 		c.write(regionalGroup, 3, 10)
-		c.crash(1, 2)
-		node.switchPath(otherMarker)
-		node.disk, node.diskCheck = original, DiskCheckAll
-		c.start(2, 3)
-		c.requireNoLeader(2 * logEndTimeout)
-		c.requireRecovery()
-	})
-}
-
-func TestS12MajorityCheckRejectsADiskThatAMarkerContradicts(t *testing.T) {
-	for name, test := range map[string]struct{ hasOtherPath, losesPersistentMarker bool }{
-		"same path":                        {false, false},
-		"other path":                       {true, false},
-		"same path, no persistent marker":  {false, true},
-		"other path, no persistent marker": {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-				c.rollBackUnobserved(3, 0)
-				if test.hasOtherPath {
-					c.nodes[2].switchPath(new(LogMarker))
-				}
-				c.nodes[2].diskCheck = DiskCheckMajority
-				for range 2 { // Only the node's own marker tells the second start.
-					if test.losesPersistentMarker {
-						c.nodes[2].savedMarkers.sequences.Clear()
-					}
-					c.start(2, 3)
-					c.requireNoLeader(2 * logEndTimeout)
-					c.crash(2)
-					c.nodes[2].otherMarkers = nil
-				}
-				c.requireRecovery()
-			})
-		})
-	}
-}
-
-// testPersistentMarkers survives a reboot and a restore of the data directory.
-type testPersistentMarkers struct{ sequences sync.Map }
-
-func (k *testPersistentMarkers) LoadSequence(disk uint32) (uint32, uint64) {
-	saved, _ := k.sequences.LoadOrStore(disk, diskProgress{})
-	return saved.(diskProgress).process, saved.(diskProgress).sequence
-}
-
-func (k *testPersistentMarkers) SaveSequence(disk, process uint32, sequence uint64) error {
-	k.sequences.Store(disk, diskProgress{disk, process, sequence})
-	return nil
-}
-
-func TestS12MajorityCheckRejectsAnOlderDiskAfterAReboot(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.rollBackUnobserved(3, persistentMarkerInterval)
-		node := c.nodes[2]
-		node.diskCheck = DiskCheckMajority
-		for lost := node.marker.sequence.Load(); ; {
-			c.reboot(2)
-			c.start(2, 3)
-			c.requireNoLeader(2 * logEndTimeout)
-			if node.manager.startSequence > lost {
-				break
-			}
-		}
-		c.requireRecovery()
-
-		// The node has caught up, so its marker no longer contradicts it.
-		time.Sleep(logEndTimeout)
-		c.reboot(1, 2)
-		c.start(2)
-		c.write(regionalGroup, 1, 10)
-	})
-}
-
-// A process that is still running when its copy starts restores the proof that the copy has revoked.
-func TestS12MarkerOfANewerCopyOverridesTheProofOfTheOriginal(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(2, 3)
-		node, original, otherMarker := c.nodes[2], c.copyDisk(2), new(LogMarker)
-		proof := node.marker.process.Load()
-		node.switchPath(otherMarker)
-		node.diskCheck = DiskCheckMajority
-		c.start(2)
-		c.write(regionalGroup, 3, 10)
-		c.crash(1, 2)
-		node.switchPath(otherMarker)
-		node.marker.process.Store(proof)
-		node.disk, node.diskCheck = original, DiskCheckAll
-		c.start(2, 3)
-		c.requireNoLeader(2 * logEndTimeout)
-		c.requireRecovery()
-	})
-}
-
-// The marker belongs to a directory that a restore of the whole cluster has replaced.
-func TestProvenDiskIgnoresTheMarkerOfAnAbandonedCopy(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(2)
-		node, abandoned := c.nodes[2], new(LogMarker)
-		node.switchPath(abandoned)
-		abandoned.sequence.Add(1 << 20)
-		c.requireRecovery()
-		time.Sleep(logEndTimeout)
-		c.crash(1, 2)
-		c.start(2)
-		c.write(regionalGroup, 1, 10)
-	})
-}
-
-// The copy runs with its own shared memory, so it cannot revoke the proof of the original.
-func TestS12PersistentMarkerOverridesAStaleProof(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(2, 3)
-		node, original := c.nodes[2], c.copyDisk(2)
-		proof, sequence := node.marker.process.Load(), node.marker.sequence.Load()
-		node.diskCheck = DiskCheckMajority
-		c.start(2)
-		c.write(regionalGroup, 3, 10)
-		time.Sleep(2 * persistentMarkerInterval)
-		c.crash(1, 2)
-		node.marker.process.Store(proof)
-		node.marker.sequence.Store(sequence)
-		node.disk, node.diskCheck = original, DiskCheckAll
-		c.start(2, 3)
-		c.requireNoLeader(2 * logEndTimeout)
-		c.requireRecovery()
-	})
-}
-
-func TestMajorityCheckAcceptsTheCurrentDiskAfterAStartFromAnOlderCopy(t *testing.T) {
-	runRegionalGroup(t, 3, func(_ *testing.T, c *cluster) {
-		c.crash(2, 3)
-		node, older := c.nodes[2], c.copyDisk(2)
-		node.diskCheck = DiskCheckMajority
-		c.start(2)
-		c.write(regionalGroup, 3, 10)
-		time.Sleep(2 * persistentMarkerInterval)
-		c.reboot(1, 2)
-		current := c.copyDisk(2)
-		node.disk = older
-		c.start(2) // Node 3 stays down, since an observer would remember the frames of the older copy.
-		time.Sleep(2 * persistentMarkerInterval)
-		c.reboot(2)
-		node.disk = current
-		c.start(2, 3)
-		c.write(regionalGroup, 1, 10)
-	})
-}
-
-// The original has more frames than the copy that acknowledged the writes, but none of the copy's process.
-func TestS12PersistentMarkerExposesALongerLogOfAnotherProcess(t *testing.T) {
-	for _, startCount := range []int{1, maxAncestryLength} {
-		t.Run(fmt.Sprint("starts=", startCount), func(t *testing.T) { testLongerLogOfAnotherProcess(t, startCount) })
-	}
-}
-
-func testLongerLogOfAnotherProcess(t *testing.T, startCount int) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(1, 3)
-		node, copied := c.nodes[2], c.copyDisk(2)
-		for range 1000 {
-			node.manager.lock()
-			c.requireNoError(node.manager.syncAndUnlock())
-		}
-		c.crash(2)
-		for range startCount { // These processes of the original start after the last frame of the copy.
-			c.start(2)
-			c.crash(2)
-		}
-		original, proof, sequence := c.copyDisk(2), node.marker.process.Load(), node.marker.sequence.Load()
-		c.reboot(2)
-		node.savedMarkers.sequences.Clear()
-		node.disk, node.diskCheck = copied, DiskCheckMajority
-		c.start(1, 2)
-		c.write(regionalGroup, 3, 10)
-		time.Sleep(2 * persistentMarkerInterval)
-		c.crash(1, 2)
-		if copiedSequence := node.marker.sequence.Load(); copiedSequence >= sequence {
-			t.Fatalf("the copy has %d frames, expected fewer than %d", copiedSequence, sequence)
-		}
-		node.marker.process.Store(proof)
-		node.marker.sequence.Store(sequence)
-		node.disk = original
-		for range 2 { // Only the persistent marker and the ancestry expose the second start.
-			c.start(2, 3)
-			c.requireNoLeader(2 * logEndTimeout)
-			c.reboot(2)
-		}
-		c.requireRecovery()
-	})
-}
-
-func TestCurrentDiskIgnoresThePersistentMarkerOfAnEarlierProcess(t *testing.T) {
-	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		node := c.nodes[2]
-		disk, process := node.manager.disk, node.manager.process
-		c.crash(1, 2)
-		sequence := node.marker.sequence.Load()
-		for round := range 6 {
-			if round >= 3 {
-				c.reboot(2)
-				node.diskCheck = DiskCheckMajority
-			}
-			c.requireNoError(node.savedMarkers.SaveSequence(disk, process, sequence))
-			c.start(2)
-			c.write(regionalGroup, 1, 10)
-			c.crash(2)
-		}
+		c.crash(1)
+		c.requireNoError(VerifyOnlyCopy(node.disk, "/wal", &node.marker, nil))
+		testutil.ExpectError(t, VerifyOnlyCopy(older, "/wal", &node.marker, nil), "had been synced")
 	})
 }

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"math"
-	"slices"
 
 	"regionsql/internal/base/codec"
 )
@@ -14,6 +13,7 @@ import (
 //
 // A copy of the disk can consume the record on another machine, while the original keeps a valid marker. So a start
 // replaces the record by one that names its process, and a log that lacks that process loses its marker's proof.
+// That also exposes a copy that has voted in a group which was created after its start.
 
 // unknownSequence is the end of the log of a process that has not stopped with a proven disk. No log reaches it.
 const unknownSequence = math.MaxUint64
@@ -59,46 +59,22 @@ func (m *Manager) StopCleanly() StopRecord {
 	return StopRecord{m.provenProcess, m.writer.durableSequence}
 }
 
-// GetStartRecord returns the record that replaces previous in the commit that consumes it.
-func (m *Manager) GetStartRecord(previous StopRecord) StopRecord {
+// PrepareStartRecord returns the record that replaces previous in the commit that consumes it. If previous is from
+// another copy of the disk, it first revokes the proof: this process may end before it learns of that commit.
+func (m *Manager) PrepareStartRecord(previous StopRecord) StopRecord {
 	m.lock()
 	defer m.mu.Unlock()
-	if m.isProofRefutedBy(previous) {
-		return StopRecord{previous.process, unknownSequence} // This process may end before ConsumeStopRecord.
+	if refutesProof(uint32(previous.process), m.listProvenProcesses()) {
+		m.revokeProof()
 	}
 	return StopRecord{uint64(m.process), unknownSequence}
-}
-
-// isProofRefutedBy reports whether the disk counts as current, although record is from a process on another copy.
-func (m *Manager) isProofRefutedBy(record StopRecord) bool {
-	isRecorded := func(start processStart) bool { return uint64(start.process) == record.process }
-	return m.stopRecord == stopRecordPending && m.provenProcess != 0 && !m.isNewDisk &&
-		record.process != 0 && record.process != m.recoveredEnd.process && !slices.ContainsFunc(m.recentStarts, isRecorded)
-}
-
-// revokeProof makes the disk suspect, and restarts the checks of the members that await the stop record.
-func (m *Manager) revokeProof() {
-	m.config.Logger.Warn("this node has run from another copy of its disk, so the other voters must confirm this one")
-	m.provenProcess = 0
-	m.config.WitnessMarker.revokeProof()
-	m.addDiskRecord()
-	m.updateMarker()
-	for _, g := range m.groups {
-		if member := g.member; member != nil && member.awaitsStopRecord() {
-			member.isVerified, member.leaderVoters = false, nil
-			clear(member.logEnds)
-		}
-	}
 }
 
 // ConsumeStopRecord takes the record, or the zero value, that this process has removed from the global group.
 func (m *Manager) ConsumeStopRecord(record StopRecord) {
 	m.lock()
 	defer m.mu.Unlock()
-	if m.isProofRefutedBy(record) {
-		m.revokeProof()
-	}
-	m.stopRecord = stopRecordAbsent
+	m.stopRecord, m.awaitsStartRecord = stopRecordAbsent, false
 	if record.isReachedBy(m.recoveredEnd) {
 		m.stopRecord = stopRecordMatched
 	}
@@ -112,6 +88,11 @@ func (m *member) awaitsStopRecord() bool {
 // isDiskSuspect reports whether the member's state may be older than what it has acknowledged.
 func (m *member) isDiskSuspect() bool {
 	isProvenByRecord := m.manager.stopRecord == stopRecordMatched && !m.group.isGlobal()
-	isTrusted := m.manager.config.DiskCheck == DiskCheckMajority && !m.manager.isKnownOlder
-	return m.manager.provenProcess == 0 && !isProvenByRecord && !isTrusted
+	return m.manager.provenProcess == 0 && !isProvenByRecord || m.mayHaveVotedOnAnotherCopy()
+}
+
+// mayHaveVotedOnAnotherCopy reports whether the member is an initial voter without entries, whose node has not yet
+// checked its start record. Each copy of the disk creates that member under the same identity.
+func (m *member) mayHaveVotedOnAnotherCopy() bool {
+	return m.manager.awaitsStartRecord && m.log.getLastIndex() == 1 && !m.group.isGlobal()
 }

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,33 +13,11 @@ import (
 // node's latest progress, but it still has the entries that they acknowledged together.
 
 const (
-	// diskCheckTimeout is the time since the start after which a DiskCheck may do without some voters.
+	// diskCheckTimeout is the time since the start after which a member may do without some voters.
 	diskCheckTimeout = 3 * time.Second
 	// logEndTimeout bounds the wait for a voter that reported a longer log and is not elected.
 	logEndTimeout = 10 * time.Second
 )
-
-// DiskCheck says whose check results suffice for a restarted voter when the group has no leader, some voter is
-// unresponsive, and the LogMarker does not prove the disk current. With that proof a majority always suffices.
-type DiskCheck string
-
-const (
-	// DiskCheckAll, or the empty string, needs an answer from all quorums that include the voter: any of
-	// them may have made a commit that a restored snapshot lacks.
-	DiskCheckAll DiskCheck = "all"
-	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
-	// because a restored snapshot can then lose commits, unless a marker exposes it. Use it if the disk is known
-	// to be current (journal/design/older-disks.md).
-	DiskCheckMajority DiskCheck = "majority"
-)
-
-// Validate rejects an unknown value.
-func (c DiskCheck) Validate() error {
-	if c != "" && c != DiskCheckAll && c != DiskCheckMajority {
-		return fmt.Errorf("invalid disk check %q: use %s or %s", string(c), DiskCheckAll, DiskCheckMajority)
-	}
-	return nil
-}
 
 // verification is a member's progress in checking its recovered state.
 type verification struct {
@@ -78,12 +55,20 @@ func (m *Manager) maybeProveDisk() {
 		}
 	}
 	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
-	m.clearOtherMarkers()
 	m.addDiskRecord()
 }
 
-func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
-	if !m.ensureProcessSaved(from) {
+func (m *member) requestLogEnd(node kv.NodeID) {
+	m.group.sendControl(node, &logEndRequest{m.manager.listProvenProcesses()})
+}
+
+func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID, request *logEndRequest) {
+	if refutesProof(from.getConfirmedProcess(), request.provenProcesses) {
+		// The confirmation stays until the requester has given up its proof, since it may crash before that.
+		m.send(from.id, controlStream, 0, &diskCheckResult{process: from.progress.process, isProofRefuted: true}, 0)
+		return
+	}
+	if !m.confirmProcess(from) {
 		return // The request is repeated.
 	}
 	log, reply := m.unstartedLogs[group], new(logEndReply)
@@ -135,13 +120,17 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 
 // isConfirmedByLeader reports whether a leader's complete log suffices. A suspect disk may be a copy whose original
 // has a valid marker on another machine. So each quorum with that original needs a voter that has saved this process.
+// A current disk may be that original, so it needs the answers of a quorum.
 func (m *member) isConfirmedByLeader() bool {
 	unresponsiveCount := len(slices.DeleteFunc(slices.Clone(m.leaderVoters), m.hasDiskCheckResult))
 	voterCount := len(m.leaderVoters)
 	if !slices.Contains(m.leaderVoters, getNode(m.id)) {
 		voterCount++ // The member may be promoted.
 	}
-	return len(m.leaderVoters) > 0 && (!m.isDiskSuspect() || voterCount >= 2*(unresponsiveCount+1))
+	if m.isDiskSuspect() {
+		return voterCount >= 2*(unresponsiveCount+1)
+	}
+	return len(m.leaderVoters) > 0 && voterCount > 2*unresponsiveCount
 }
 
 func (m *member) hasDiskCheckResult(node kv.NodeID) bool {
@@ -173,23 +162,17 @@ func (m *member) requestDiskChecks(t tick) {
 	for _, node := range unresponsiveNodes {
 		// A node outside this member's configuration is not asked by exchangeDiskChecks.
 		m.manager.sendAcceptance(m.manager.getPeer(node))
-		m.group.sendControl(node, new(logEndRequest))
+		m.requestLogEnd(node)
 	}
 	m.requestCopiedEnds()
 	switch {
 	case !t.crosses(logEndTimeout):
 	case m.awaitsStopRecord():
 		m.group.logger.Warn("not voting until the global group has recorded this start")
-	case m.manager.isKnownOlder && m.isDiskSuspect():
-		m.group.logger.Warn(
-			"not voting until the other voters answer, because this machine has run a newer copy of this disk; to "+
-				"accept the loss of its commits, delete /dev/shm/regionsql-UID and $XDG_STATE_HOME/regionsql "+
-				"(by default ~/.local/state/regionsql), and restart with --disk-check majority --accept-data-loss",
-			"unresponsive_voters", unresponsiveNodes)
 	default:
 		m.group.logger.Warn(
-			"not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
-				"was not restored from a copy or snapshot, restart with --disk-check majority --accept-data-loss",
+			"not voting until other nodes confirm that this disk is current; start them, or run "+
+				"regionsql region recover if they are lost",
 			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskSuspect())
 	}
 }
@@ -198,7 +181,7 @@ func (m *member) requestDiskChecks(t tick) {
 func (m *member) refreshLogEnds() {
 	for node, reported := range m.logEnds {
 		if m.log.getEnd().isBefore(reported) {
-			m.group.sendControl(node, new(logEndRequest))
+			m.requestLogEnd(node)
 		}
 	}
 }

@@ -50,15 +50,10 @@ type Config struct {
 	StandbyMemoryBytes int
 	// TransactionMemoryBytes is txn.Config.MemoryBudgetBytes.
 	TransactionMemoryBytes int
-	DiskCheck              replication.DiskCheck
 	// LogMarker comes from OpenLogMarker. Without one, every start counts as a reboot.
 	LogMarker *replication.LogMarker
-	// OtherLogMarkers comes from OpenOtherLogMarkers.
-	OtherLogMarkers []*replication.LogMarker
 	// WitnessMarker comes from OpenWitnessMarker. Without one, every start counts as a reboot.
 	WitnessMarker *replication.WitnessMarker
-	// PersistentMarkers, unless nil, is MarkerFiles.
-	PersistentMarkers replication.PersistentMarkers
 	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
 	ClockMarker *hlc.ClockMarker
 	ReadUptime  func() time.Duration
@@ -115,7 +110,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("other nodes cannot dial %q: advertise and join addresses must name a host", address)
 		}
 	}
-	return c.DiskCheck.Validate()
+	return nil
 }
 
 func (c *Config) getPath(name string) string { return c.FS.PathJoin(c.DataDirectory, name) }

@@ -59,7 +59,7 @@ func TestS12StopRecordIsConsumedOnce(t *testing.T) {
 				t.Errorf("run %d got the record %v and the error %v, expected %v", run, record, err, expected)
 			}
 		}
-		running := controller.Replication.GetStartRecord(replication.StopRecord{})
+		running := controller.Replication.PrepareStartRecord(replication.StopRecord{})
 		expectRecordAtStart(1, running)
 		testutil.RequireNoError(t, controller.RecordStop(t.Context(), 1, 1, stop))
 		expectRecordAtStart(2, stop)

@@ -184,8 +184,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		Node: self.node, Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
 		WitnessDirectory: n.getPath(witnessDirectory), WitnessMarker: n.WitnessMarker,
-		LogMarker: n.LogMarker, OtherLogMarkers: n.OtherLogMarkers, DiskCheck: n.DiskCheck,
-		PersistentMarkers: n.PersistentMarkers, UsesStopRecords: true, MeasureDisk: n.measureReserve,
+		LogMarker: n.LogMarker, UsesStopRecords: true, MeasureDisk: n.measureReserve,
 		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {
 			machine := l.host.AddReplica(record)

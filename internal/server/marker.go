@@ -28,34 +28,6 @@ func OpenLogMarker(dataDirectory string) (*replication.LogMarker, error) {
 	return (*replication.LogMarker)(mapping), err
 }
 
-// OpenOtherLogMarkers maps the log markers of this user's other data directories, for the life of the process. It
-// should precede OpenLogMarker, which removes those of deleted directories, and which reports a lack of shared memory.
-func OpenOtherLogMarkers(dataDirectory string) (markers []*replication.LogMarker) {
-	dataDirectory, pathErr := filepath.Abs(dataDirectory)
-	directory, err := createMarkerDirectory()
-	if pathErr != nil || err != nil {
-		return nil
-	}
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != "" || entry.Name() == getMarkerName(dataDirectory) {
-			continue
-		}
-		file, err := os.OpenFile(filepath.Join(directory, entry.Name()), os.O_RDWR, 0)
-		if err != nil {
-			continue // Another node has removed it.
-		}
-		// A file that is still being created has no page to map.
-		if info, err := file.Stat(); err == nil && info.Size() > int64(markerBytes) {
-			if mapping, err := mapMarkerFile(file); err == nil {
-				markers = append(markers, (*replication.LogMarker)(mapping))
-			}
-		}
-		_ = file.Close()
-	}
-	return markers
-}
-
 // OpenWitnessMarker is OpenLogMarker for the marker of the witnessed logs.
 func OpenWitnessMarker(dataDirectory string) (*replication.WitnessMarker, error) {
 	mapping, err := mapMarker(dataDirectory, ".witness")
@@ -83,7 +55,7 @@ func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 		return nil, err
 	}
 	removeOrphanedMarkers(directory)
-	name := getMarkerName(dataDirectory) + suffix
+	name := fmt.Sprintf("%x%s", sha256.Sum256([]byte(dataDirectory)), suffix)
 	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -92,14 +64,6 @@ func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 	if _, err := file.WriteAt([]byte(dataDirectory), int64(markerBytes)); err != nil {
 		return nil, err
 	}
-	return mapMarkerFile(file)
-}
-
-func getMarkerName(absolutePath string) string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(absolutePath)))
-}
-
-func mapMarkerFile(file *os.File) (unsafe.Pointer, error) {
 	mapping, err := unix.Mmap(int(file.Fd()), 0, markerBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)

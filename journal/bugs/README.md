@@ -274,7 +274,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Generated indexes differed from PostgreSQL's](duplicate-unique-and-index-names.md) | Equal keys are merged, and expressions named, by PostgreSQL's rules |
 | [A cursor ran its locking subquery at `DECLARE`](locking-subquery-runs-at-declare.md) | The whole plan opens at the first fetch |
 | [An unread `WITH` query ran before its statement](unread-mutation-runs-first.md) | The mutations of one table have PostgreSQL's order |
-| [An older disk lost a commit although a marker contradicted it](markers-of-other-paths.md) | The markers of all paths count; open across machines and reboots |
+| [An older disk lost a commit although a marker contradicted it](markers-of-other-paths.md) | The markers of all paths count; later replaced |
 | [A table's first serial insert needed every region](first-serial-insert-needs-every-region.md) | A new table has a serial record |
 | [A bounded-stale block could read a cut-off region only in its first query](stale-block-fails-in-cut.md) | The block moves back if its reads allow it |
 | [A restart ended a node's bounded-stale reads of a cut-off region](restart-in-cut-ends-stale-reads.md) | The global leader serves the pinned rows; partly open |
@@ -324,7 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bounded-stale block failed in a later query after a restart](restart-fails-stale-block.md) | Its earlier reads are compared at the global leader |
 | [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
 | [A block got `40001` for an uncommitted local reservation](stalled-local-hold-fails-locker.md) | Its lock stays ahead of a hold whose stall ends |
-| [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; open for snapshots of a whole machine |
+| [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; later replaced |
 | [A mutation that the select list reads ran first](select-list-mutation-runs-first.md) | Queries are ranked in the order of evaluation |
 | [A cursor returned rows committed after `DECLARE`](advisory-cursor-leaves-declare-snapshot.md) | It waits until every clock has passed its snapshot |
 | [A locking cursor on one key returned a later commit](locking-cursor-returns-later-commit.md) | Its fetch reads at the cursor's snapshot before it locks |
@@ -356,7 +356,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |
 | [A child of a large insert escaped an action](large-insert-escapes-action.md) | Checks that match a pending event are retained |
 | [An action reached a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Checks and actions are ordered by row |
-| [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
+| [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; later replaced |
 | [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |

@@ -15,9 +15,9 @@ member asks the leader only until its first answer, which usually precedes a new
 
 The original's own start must not overwrite the copy's process. A crash between that commit and its reply would erase the only evidence.
 
-## What remains
+## What remained
 
-These are from reading, and have no test.
+These were found by reading, and later [reproduced and fixed](../design/confirmed-processes.md).
 
 - The copy is older than the original, the original did not stop cleanly, and C stops before it has saved a frame of the copy beyond the original's end. C compares frame numbers, so it accepts
   the original. A fix exists for regional groups: consult the start record after every restart that lacks a voter. Such a restart would then need the global group.

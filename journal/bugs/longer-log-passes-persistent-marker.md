@@ -18,3 +18,5 @@ Each process saves the marker at its start, so that wrongly suspects a disk only
 
 **Test.** `TestS12PersistentMarkerExposesALongerLogOfAnotherProcess` fails without the fix. `TestCurrentDiskIgnoresThePersistentMarkerOfAnEarlierProcess` covers crashes and reboots with a lagging marker.
 The tester's script lost the commit before the fix. With it, the group waits for the other holder.
+
+**Later.** [Confirmed processes](../design/confirmed-processes.md) replaced this mechanism and its tests.

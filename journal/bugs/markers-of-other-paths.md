@@ -17,3 +17,5 @@ that would destroy a whole cluster that is restored from cold copies.
 **What remains.** The same with another machine, user or container, where the argument holds. It does not hold for a reboot: see [the persistent marker](persistent-marker.md).
 
 **Tests.** `TestS12OriginalDirectoryIsSuspectAfterItsCopyHasRun`, `TestS12MajorityCheckRejectsADiskThatAMarkerContradicts`.
+
+**Later.** [Confirmed processes](../design/confirmed-processes.md) replaced this mechanism and its tests.

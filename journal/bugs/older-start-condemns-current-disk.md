@@ -14,3 +14,5 @@ and leaves the file alone. It still saves the verdict if one of its members may 
 The first version of the test showed this; it now keeps that voter down.
 
 **Test.** `TestMajorityCheckAcceptsTheCurrentDiskAfterAStartFromAnOlderCopy`.
+
+**Later.** [Confirmed processes](../design/confirmed-processes.md) replaced this mechanism and its tests.

@@ -35,3 +35,5 @@ but a process that still runs from the original writes it again with its next fr
 the contradicting markers are cleared: otherwise a cluster that was restored at other paths would stay suspect at each restart, until its logs had passed the old ones.
 
 Shown only in a unit test, which writes the proof back: `TestS12MarkerOfANewerCopyOverridesTheProofOfTheOriginal`. `TestProvenDiskIgnoresTheMarkerOfAnAbandonedCopy` covers the clearing.
+
+**Later.** [Confirmed processes](../design/confirmed-processes.md) replaced this mechanism and its tests.

@@ -28,3 +28,5 @@ the group waits until the markers are deleted. The markers look the same as thos
 **A frozen state file system blocks the exit.** Commits continue, but the process does not exit after SIGTERM until the file system thaws. Its main thread has exited, and it has released its ports and its data directory.
 The inferred cause is the thread that saves the marker, in an uninterruptible write. Only a separate process for that write would avoid it. That would restore no service:
 on real processes, a new node with that state directory did not serve during the stall either, and it must read the marker first. A systemd unit or a container would also wait for the separate process.
+
+**Later.** [Confirmed processes](../design/confirmed-processes.md) replaced this mechanism and its tests.

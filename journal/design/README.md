@@ -42,6 +42,7 @@
 | [Pacing and paths of replication](replication-pacing.md) | Batching proposals, and the routes of the log |
 | [Catching up, joining, and detecting an older disk](replica-recovery.md) | One way for every kind of replica to catch up |
 | [Detecting a restored snapshot by default](older-disks.md) | Markers and stop records |
+| [Voters remember the process that they confirmed](confirmed-processes.md) | That and explicit recovery replace `--disk-check majority` and two kinds of marker |
 | [Witnesses, and syncing the global log on every node](witnesses.md) | A second log per node, its retention, and its cost |
 | [What we assume of Pebble, etcd/raft, Linux and the Go runtime](dependency-contracts.md) | Mismatches with their contracts, and the tests that pin private behaviour |
 | [Voters of the global group](global-voters.md) | Surviving any three machines |

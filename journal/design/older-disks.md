@@ -75,4 +75,4 @@ A commit is still lost, but only if all of these hold:
 
 For a snapshot of a whole machine there is no fix: every reachable bit equals that of a history without the commit, as under "What is impossible". The only safe rule is
 then to wait, which is the default. For a run on another machine and for a copy of the last second, more evidence could be synced beforehand.
-[Two such fixes are built](../bugs/copy-on-another-machine.md), and that entry lists the rest.
+[Two such fixes are built](../bugs/copy-on-another-machine.md), and that entry lists the rest. [A later design](confirmed-processes.md) ended those, and removed `--disk-check majority`.

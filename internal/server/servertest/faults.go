@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication"
 	"regionsql/internal/server"
 )
 
@@ -47,6 +49,28 @@ func (c *Cluster) ReplaceDisk(id kv.NodeID, disk *vfs.MemFS) {
 	c.t.Helper()
 	c.Kill(id)
 	c.nodes[id-1].disk = disk
+}
+
+// Reboot is Restart with the loss of the markers in shared memory.
+func (c *Cluster) Reboot(ids ...kv.NodeID) {
+	c.t.Helper()
+	c.Kill(ids...)
+	for _, id := range ids {
+		n := c.nodes[id-1]
+		n.marker, n.witnessMarker, n.clockMarker = replication.LogMarker{}, replication.WitnessMarker{}, hlc.ClockMarker{}
+	}
+	c.Restart(ids...)
+}
+
+// SnapshotMachine returns a function that kills a node, and restores its disk and its log marker.
+func (c *Cluster) SnapshotMachine(id kv.NodeID) (restoreMachine func()) {
+	var marker replication.LogMarker
+	marker.CopyFrom(&c.nodes[id-1].marker)
+	disk := c.CopyDisk(id)
+	return func() {
+		c.ReplaceDisk(id, disk)
+		c.nodes[id-1].marker.CopyFrom(&marker)
+	}
 }
 
 // WriteFile creates the file name, and its directories, on a disk for ReplaceDisk.
