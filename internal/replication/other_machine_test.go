@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
@@ -175,6 +176,20 @@ func TestS12StartRecordExposesACopyThatVotedInANewGroup(t *testing.T) {
 		c.publishPlacement(&topology.Group{ID: regionalGroup, Voters: threeVoters, InitialMembers: members})
 		c.write(regionalGroup, 3, 10)
 		expectOriginalDiskToWait(c, restoreOriginal, func() { c.recordStart(2, stored) })
+	})
+}
+
+func TestS20WitnessMarkerCountsOnlyAfterTheStartRecord(t *testing.T) {
+	runCluster(t, 1, []int{1}, func(t *testing.T, c *cluster) {
+		node := c.nodes[1]
+		node.usesStopRecords = true
+		c.start()
+		node.witnessMarker.suspectThrough.Store(1)
+		before := node.manager.GetWitnessSuspectThrough()
+		c.recordStart(1, new(StopRecord))
+		if after := node.manager.GetWitnessSuspectThrough(); before != hlc.MaxTimestamp || after != 1 {
+			t.Errorf("the witness is suspect through %d and then %d, expected %d and then 1", before, after, hlc.MaxTimestamp)
+		}
 	})
 }
 

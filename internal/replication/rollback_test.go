@@ -67,6 +67,7 @@ func TestS12VoterThatLostAWriteDoesNotVote(t *testing.T) {
 
 func TestS12PeersRememberProgressAcrossTheirRestart(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(progressSaveInterval) // The copy has the frame that node 3 saves with its first confirmation.
 		member, older := c.getMemberID(2, regionalGroup), c.copyDisk(2)
 		c.write(regionalGroup, 3, 10)
 		time.Sleep(2 * progressSaveInterval)

@@ -22,6 +22,11 @@ func (k *WitnessMarker) revokeProof() { k.suspectThrough.Store(0) }
 // GetWitnessSuspectThrough returns an upper bound of the closed timestamps that this node may have reported as a
 // witness, and then lost with its disk.
 func (m *Manager) GetWitnessSuspectThrough() hlc.Timestamp {
+	m.lock()
+	defer m.mu.Unlock()
+	if m.awaitsStartRecord {
+		return hlc.MaxTimestamp // The record may name a process of another copy of the disk.
+	}
 	return cmp.Or(hlc.Timestamp(m.config.WitnessMarker.suspectThrough.Load()), hlc.MaxTimestamp)
 }
 

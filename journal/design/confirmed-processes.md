@@ -42,7 +42,7 @@ The persistent marker and the markers of other paths had guarded only the option
 
 ## Costs
 
-- After one voter is lost and another reboots, the operator runs a recovery, which copies the rows of those groups, instead of restarting one node. Its duration at scale was not measured here.
+- After one voter is lost and another reboots, the operator runs a recovery, which copies the rows of those groups, instead of restarting one node. On three real nodes with 200,000 rows, the two commands took 23 and 12 s and kept every row (one run, on a busy machine).
   In two tests under load it keeps every acknowledged commit. From reading, it omits a survivor's last entries if that voter, or a witness, knew of a leader none of whose entries had reached it.
 - A disk becomes suspect if it has started 64 times since a voter last confirmed it, or since its last start record.
 - A request for a log's end has up to 66 process numbers. A node logs one small record for each start of a peer. No commit does more work.
