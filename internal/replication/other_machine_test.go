@@ -193,6 +193,19 @@ func TestS20WitnessMarkerCountsOnlyAfterTheStartRecord(t *testing.T) {
 	})
 }
 
+func TestS20WitnessWithoutAMarkerReportsOnlyAfterItsStartRecord(t *testing.T) {
+	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
+		c.reboot(5)
+		node := c.nodes[5]
+		node.usesStopRecords = true
+		reported := node.witnessedClosed.Load()
+		c.start(5)
+		c.requireThroughout("node 5 reports nothing", 5*time.Second, func() bool { return node.witnessedClosed.Load() == reported })
+		c.recordStart(5, new(StopRecord))
+		c.waitForReports(5)
+	})
+}
+
 func TestMarkerStaysValidAfterTheDiskWasReplaced(t *testing.T) {
 	for name, isWiped := range map[string]bool{"empty disk": true, "older disk": false} {
 		t.Run(name, func(t *testing.T) {

@@ -30,6 +30,14 @@ func (m *Manager) GetWitnessSuspectThrough() hlc.Timestamp {
 	return cmp.Or(hlc.Timestamp(m.config.WitnessMarker.suspectThrough.Load()), hlc.MaxTimestamp)
 }
 
+// mayReportAsWitness is false while a copy of the disk could report without a trace in the start record, which would
+// leave the WitnessMarker of its original valid. The next sync repeats a withheld report.
+func (m *Manager) mayReportAsWitness() bool {
+	m.lock()
+	defer m.mu.Unlock()
+	return m.stopRecord != stopRecordPending
+}
+
 // compareWitnessMarker must follow recoverLog, and precede the first sync of the witnessed logs.
 func (m *Manager) compareWitnessMarker() {
 	marker, lastSequence := m.config.WitnessMarker, m.witnessStore.GetSyncedSequence()

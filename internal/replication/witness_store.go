@@ -67,7 +67,7 @@ func (m *Manager) handleWitnessSync(synced []witness.Progress) {
 		}
 		return progress.Closed == 0
 	})
-	if len(synced) > 0 && m.config.OnWitnessSync != nil {
+	if len(synced) > 0 && m.config.OnWitnessSync != nil && m.mayReportAsWitness() {
 		m.config.OnWitnessSync(synced)
 	}
 }

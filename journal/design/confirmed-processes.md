@@ -30,6 +30,9 @@ The argument needed three more rules. Each has a test that fails without it.
 The persistent marker and the markers of other paths had guarded only the option and special cases of this rule, so both are deleted. That also ends
 [their two costs](../bugs/stale-proof-overrides-persistent-marker.md): a clone made the original suspect, and a stalled state directory blocked the exit.
 
+No voter confirms a witness, whose marker decides the certificate of zero loss. There the start record alone exposes a copy: the copy reports nothing before it has stored its start,
+and the original's marker counts only after it has read that record.
+
 ## Rejected, from reading
 
 | Option | Why not |

@@ -13,6 +13,7 @@ var faultMutations = []mutation{
 	{"replication", "TestS12VoterRefutesTheMarkerOfALongerOriginal", "replication/maintenance.go", "m.addObservationRecords(p)", "m.addProgressRecord(p)"},
 	{"replication", "TestS12VoterRefutesTheMarkerOfALongerOriginal", "replication/rollback.go", "from.getConfirmedProcess() == 0", "false"},
 	{"replication", "TestS20WitnessMarkerCountsOnlyAfterTheStartRecord", "replication/witness_marker.go", "if m.awaitsStartRecord {", "if false {"},
+	{"replication", "TestS20WitnessWithoutAMarkerReportsOnlyAfterItsStartRecord", "replication/witness_store.go", " && m.mayReportAsWitness()", ""},
 	{"replication", "TestS12LeaderAloneDoesNotConfirmAMarker", "replication/verification.go", " && voterCount > 2*unresponsiveCount", ""},
 	{"replication", "TestS12StartRecordExposesACopyThatVotedInANewGroup", "replication/stop_record.go", " || m.mayHaveVotedOnAnotherCopy()", ""},
 	{"server", "TestS12StopRecordIsConsumedOnce", "placement/run_record.go", "stop: c.Replication.PrepareStartRecord(record.stop), ", ""},
