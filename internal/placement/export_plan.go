@@ -129,17 +129,23 @@ func (p *exportPlanner) hasGap(group *topology.Group) bool {
 		p.countRegions(p.listReceivingWitnesses(group)) >= requiredCount
 }
 
-// listReceivingWitnesses returns the witnesses that have synced a recent closed timestamp of group.
+// listReceivingWitnesses returns the witnesses that have synced a recent closed timestamp of group, and the full ones that
+// need a new standby. One whose report the frontier has not reached needs none yet: the standby waits for the frontier.
 func (p *exportPlanner) listReceivingWitnesses(group *topology.Group) []kv.NodeID {
 	return slices.DeleteFunc(slices.Clone(group.Witnesses), func(node kv.NodeID) bool {
-		return p.reports[node].FindWitness(group.ID).Closed < p.polledAt.Add(-maxCurrentExportLag)
+		log := p.reports[node].FindWitness(group.ID)
+		if log.IsFull {
+			return log.IsContiguous && log.Closed > p.frontier
+		}
+		return log.Closed < p.polledAt.Add(-maxCurrentExportLag)
 	})
 }
 
 // listCurrentWitnesses returns those of listReceivingWitnesses that report to the global leader.
 func (p *exportPlanner) listCurrentWitnesses(group *topology.Group) []kv.NodeID {
 	return slices.DeleteFunc(p.listReceivingWitnesses(group), func(node kv.NodeID) bool {
-		return !p.reports[node].FindWitness(group.ID).IsContiguous
+		log := p.reports[node].FindWitness(group.ID)
+		return !log.IsContiguous || log.IsFull
 	})
 }
 

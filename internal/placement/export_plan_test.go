@@ -146,6 +146,20 @@ func TestStandbyThatFillsTheWitnessesIsReplacedUnlessTheFrontierIsStalled(t *tes
 	}
 }
 
+func TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem(t *testing.T) {
+	p := newCurrentExportPlanner(buildTopology(3, 3, kv.Partition{Home: 1, Class: 1}))
+	group, closed := p.view.Groups[exportedGroup], p.polledAt.Add(-time.Minute)
+	for _, report := range p.reports {
+		report.Witnesses[0].Closed, report.Witnesses[0].IsFull = closed, true
+	}
+	for frontier, expected := range map[hlc.Timestamp][]kv.NodeID{closed - 1: nil, closed: group.Standbys} {
+		p.frontier = frontier
+		if stuck := p.listStuckStandbys(group); !slices.Equal(stuck, expected) {
+			t.Errorf("with the frontier %v before the logs' end, %v are stuck, expected %v", closed.Sub(frontier), stuck, expected)
+		}
+	}
+}
+
 func TestDroppedRegionKeepsALogUntilAnotherWitnessContainsIt(t *testing.T) {
 	p := newCurrentExportPlanner(buildTopology(3, 1, kv.Partition{Home: 1, Class: 1}))
 	group := p.view.Groups[exportedGroup].Edit()

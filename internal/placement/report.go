@@ -34,9 +34,9 @@ type WitnessReport struct {
 	// Range is the part of the log after its last gap.
 	witness.Range
 	// ClosedLag is the node's clock minus Closed.
-	ClosedLag   time.Duration
-	IsOverQuota bool
-	DiskBytes   uint64
+	ClosedLag           time.Duration
+	IsOverQuota, IsFull bool
+	DiskBytes           uint64
 }
 
 // ReplicaReport describes one replica.
@@ -88,6 +88,7 @@ func (r *WitnessReport) Code(c *codec.Codec) {
 	codec.Bool(c, &r.IsContiguous)
 	codec.Int(c, &r.ClosedLag)
 	codec.Bool(c, &r.IsOverQuota)
+	codec.Bool(c, &r.IsFull)
 	codec.Uint(c, &r.DiskBytes)
 }
 
@@ -197,7 +198,7 @@ func (c *Controller) buildReport(request reportRequest) *NodeReport {
 	for group, log := range c.Replication.DescribeWitnessedLogs() {
 		report.Witnesses = append(report.Witnesses, WitnessReport{
 			Group: group, Range: log.GetLastRange(), ClosedLag: c.Host.Clock.Physical().Sub(log.GetLastRange().Closed),
-			IsOverQuota: log.IsOverQuota, DiskBytes: uint64(log.SizeBytes),
+			IsOverQuota: log.IsOverQuota, IsFull: log.IsFull, DiskBytes: uint64(log.SizeBytes),
 		})
 	}
 	if c.MeasureBusyTime != nil {

@@ -13,7 +13,7 @@ import (
 
 // A witness syncs the committed log of a group in another region, without rows or a vote. It is in one of three states:
 //
-//   - Listed: it subscribes to the log, and appends it to the node's witness.Store.
+//   - Listed: it subscribes to the log, and appends it to the node's witness.Store, unless its log there is full.
 //   - Replaced: it only retains and serves its entries, until the standbys and its successors have passed them.
 //   - Fenced: its log is immutable until the group retires.
 //
@@ -88,7 +88,7 @@ func (w *groupWitness) isListed() bool {
 func (w *groupWitness) handleTick(t tick) {
 	m, id := w.manager, w.placement.ID
 	demand := shipping.Demand{Leader: w.leader, IsRenewalDue: t.crosses(shipping.RenewalInterval)}
-	if w.isListed() {
+	if w.isListed() && !m.witnessStore.IsFull(id) {
 		demand.PathCount = 1
 	}
 	w.subscriber.Maintain(demand)

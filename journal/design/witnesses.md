@@ -17,7 +17,7 @@ The rejected options were argued, not built.
 | How witnesses learn the standbys' checkpoints | They ask once a second | Standbys tell them: no record lists the replaced witnesses, which need the checkpoints too |
 | Where a new witness starts | At a standby's durable checkpoint. The standby's feed always reaches back that far | At the leader's first entry: the witness would wait for a later checkpoint, the checkpoint for the frontier (X3), and the frontier for a witness |
 | A gap | A second range; the first stays | Starting over: the first range may hold the only entries between the checkpoint and the frontier |
-| The quota | Report at the quota, and drop entries at twice that | Refusing new entries: a new standby could then never become contiguous |
+| The quota | Report at the quota, and drop entries at twice that. [That lost commits, and was replaced](../bugs/witness-quota-drops-reported-entries.md) | Refusing new entries: a new standby could then never become contiguous |
 | X4 on voters | The same synced copy as on other nodes | Waiting for the Raft log's sync: it has no durable commit index, and lacks entries that a subscription delivered. The price is one more sync per global commit, and voters write each global entry twice |
 
 An idle group's few entries would pin the shared log's oldest file. They are written again once the files take twice the retained size.

@@ -1,6 +1,12 @@
 package witness
 
-import "regionsql/internal/kv"
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"regionsql/internal/kv"
+)
 
 const (
 	// The entries of the oldest files are written again once the files take more than maxSpaceAmplification times
@@ -12,7 +18,7 @@ const (
 // Compact frees the files that hold only released entries, and enforces the quota. Calls must not overlap.
 //
 // Above the result of getQuota it only sets LogState.IsOverQuota, so that placement can replace a standby that has stopped.
-// Above twice as much it releases the older half of the largest log, which then is not contiguous.
+// Above twice as much the largest logs are full. No entry is dropped for space, since commits may have relied on its report.
 func (s *Store) Compact(getQuota func(usedBytes int) int) error {
 	firstNeeded, totalBytes := s.findFirstNeededFrame()
 	s.enforceQuota(getQuota(totalBytes))
@@ -28,30 +34,28 @@ func (s *Store) Compact(getQuota func(usedBytes int) int) error {
 	return s.file.PrepareSpare()
 }
 
-// enforceQuota spares the global log, which this node's own checkpoints release (X4).
+// enforceQuota spares the global log, which this node's own checkpoints release (X4). It counts only the entries after
+// the newest checkpoint: a new standby replaces the old one only once the log has continued from its checkpoint.
 func (s *Store) enforceQuota(quotaBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.quotaBytes = quotaBytes
-	var largest *groupLog
-	totalBytes := 0
+	sizes, totalBytes := map[*groupLog]int{}, 0
+	mayBeFull := s.sumSizes() > 2*quotaBytes
 	for group, log := range s.logs {
-		if group == kv.GlobalGroup || log.isFenced {
-			continue
-		}
-		if totalBytes += log.sizeBytes; largest == nil || log.sizeBytes > largest.sizeBytes {
-			largest = log
+		if log.isFull = false; mayBeFull && group != kv.GlobalGroup && !log.isFenced {
+			sizes[log] = log.sumSizesAfter(log.newestCheckpoint)
+			totalBytes += sizes[log]
 		}
 	}
-	if totalBytes <= 2*quotaBytes {
-		return
+	limitBytes := 2 * quotaBytes
+	for _, log := range slices.SortedFunc(maps.Keys(sizes), func(a, b *groupLog) int { return cmp.Compare(sizes[b], sizes[a]) }) {
+		if totalBytes <= limitBytes {
+			return
+		}
+		// The remaining logs share one quota.
+		log.isFull, totalBytes, limitBytes = true, totalBytes-sizes[log], quotaBytes
 	}
-	index, state := largest.batches[len(largest.batches)/2].lastIndex, &largest.accepted
-	for i := range state.ranges {
-		state.ranges[i].IsContiguous = state.ranges[i].IsContiguous && state.ranges[i].FirstIndex > index
-	}
-	state.release(index)
-	s.requestSync(largest)
 }
 
 func (s *Store) findFirstNeededFrame() (sequence uint64, totalBytes int) {

@@ -29,7 +29,9 @@ type LogState struct {
 	IsFenced bool
 	// IsOverQuota states that the store exceeds its quota, and that this log is at least of average size.
 	IsOverQuota bool
-	SizeBytes   int
+	// IsFull states that the log takes no entries until a standby has a later checkpoint, or the quota rises.
+	IsFull    bool
+	SizeBytes int
 }
 
 // GetLastRange returns the zero value if nothing is synced.
@@ -74,7 +76,9 @@ type groupLog struct {
 	// isDirty states that accepted is due in the next frame, and isSyncing that it is in the current one.
 	isDirty, isSyncing bool
 	isReportDue        bool
-	isFenced           bool
+	isFenced, isFull   bool
+	// newestCheckpoint is the highest index of the last SetCheckpoints.
+	newestCheckpoint uint64
 }
 
 // batch locates one entriesRecord.
@@ -88,6 +92,14 @@ type batch struct {
 // findBatch returns the position in batches of the first that ends at or after index.
 func (l *groupLog) findBatch(index uint64) (position int, endsAtIndex bool) {
 	return slices.BinarySearchFunc(l.batches, index, func(b batch, index uint64) int { return cmp.Compare(b.lastIndex, index) })
+}
+
+func (l *groupLog) sumSizesAfter(index uint64) (sizeBytes int) {
+	position, _ := l.findBatch(index + 1)
+	for _, next := range l.batches[position:] {
+		sizeBytes += int(next.size)
+	}
+	return sizeBytes
 }
 
 // putBatch appends a new batch, or updates the location of one that compaction has written again.

@@ -4,7 +4,7 @@
 // A group's log is a list of ranges. An entry is first accepted, then synced, and finally released.
 //
 //   - Describe, Read and Options.OnSync expose only what is synced.
-//   - An entry is released only once every standby's durable checkpoint covers it, or at twice the quota.
+//   - An entry is released only once every standby's durable checkpoint covers it.
 //   - A closed timestamp is reported only for a contiguous range, which a recovery can replay from a checkpoint.
 //
 // For example, a witness has [1, 40] when it stops, and its source has only [61, 90] when it returns. It then keeps
@@ -13,6 +13,7 @@ package witness
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"regionsql/internal/base/codec"
@@ -87,12 +88,12 @@ type Update struct {
 	IsDeferred bool
 }
 
-// Append queues update for the next sync. It reports false if the log is fenced, or the disk is too far behind.
+// Append queues update for the next sync. It reports false if the log is fenced or full, or the disk is too far behind.
 func (s *Store) Append(group kv.GroupID, update Update) (isAccepted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	log := s.getOrCreateLog(group)
-	if log.isFenced || len(s.pending) >= maxUnsyncedBytes {
+	if log.isFenced || log.isFull || len(s.pending) >= maxUnsyncedBytes {
 		return false
 	}
 	state := &log.accepted
@@ -129,6 +130,14 @@ func (s *Store) GetAcceptedRange(group kv.GroupID) Range {
 	return Range{}
 }
 
+// IsFull returns LogState.IsFull of group.
+func (s *Store) IsFull(group kv.GroupID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	log := s.logs[group]
+	return log != nil && log.isFull
+}
+
 // GetProgress returns the synced end of the log of group.
 func (s *Store) GetProgress(group kv.GroupID) Progress {
 	s.mu.Lock()
@@ -148,9 +157,8 @@ func (s *Store) SetCheckpoints(group kv.GroupID, indexes ...uint64) {
 	if log == nil || log.isFenced || len(log.accepted.ranges) == 0 || len(indexes) == 0 {
 		return
 	}
-	lowestIndex := indexes[0]
+	log.newestCheckpoint = slices.Max(indexes)
 	for _, index := range indexes {
-		lowestIndex = min(lowestIndex, index)
 		for i := range log.accepted.ranges {
 			if r := &log.accepted.ranges[i]; !r.IsContiguous && r.FirstIndex <= index+1 && index <= r.LastIndex {
 				r.IsContiguous = true
@@ -158,7 +166,7 @@ func (s *Store) SetCheckpoints(group kv.GroupID, indexes ...uint64) {
 			}
 		}
 	}
-	if log.accepted.release(lowestIndex) {
+	if log.accepted.release(slices.Min(indexes)) {
 		s.markDirty(log)
 	}
 }
@@ -193,6 +201,7 @@ func (s *Store) Describe() map[kv.GroupID]LogState {
 		states[group] = LogState{
 			Ranges: log.synced.clone().ranges, LeaderTerm: log.synced.leaderTerm, SizeBytes: log.sizeBytes,
 			IsFenced:    log.isFenced && !log.isDirty && !log.isSyncing,
+			IsFull:      log.isFull,
 			IsOverQuota: s.quotaBytes > 0 && totalBytes > s.quotaBytes && log.sizeBytes >= totalBytes/len(s.logs),
 		}
 	}

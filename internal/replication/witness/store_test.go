@@ -167,7 +167,7 @@ func TestIdleLogDoesNotRetainTheFilesOfOthers(t *testing.T) {
 	}
 }
 
-func TestLogOverItsQuotaIsReportedAndThenShortened(t *testing.T) {
+func TestFullLogKeepsItsEntriesAndResumesForANewStandby(t *testing.T) {
 	s := openTestStore(t)
 	s.appendEntries(idleGroup, 0, 3)
 	for index := uint64(0); index < 100; index += 10 {
@@ -175,23 +175,26 @@ func TestLogOverItsQuotaIsReportedAndThenShortened(t *testing.T) {
 	}
 	<-s.StartSync()
 	sizeBytes := s.Describe()[busyGroup].SizeBytes
-	expectState := func(firstIndex uint64, closed hlc.Timestamp) {
+	expectState := func(quotaBytes int, isFull bool) {
 		t.Helper()
+		s.compactWithQuota(quotaBytes)
+		isAccepted := s.Append(busyGroup, Update{PreviousIndex: 100})
 		<-s.StartSync()
 		states := s.Describe()
-		if !states[busyGroup].IsOverQuota || states[idleGroup].IsOverQuota ||
-			states[busyGroup].Ranges[0].FirstIndex != firstIndex || s.GetProgress(busyGroup).Closed != closed {
-			t.Errorf("got %+v, expected first index %d and a report of %d", states, firstIndex, closed)
+		busy, idle := states[busyGroup], states[idleGroup]
+		if !busy.IsOverQuota || idle.IsOverQuota || idle.IsFull || busy.IsFull != isFull || isAccepted == isFull ||
+			busy.Ranges[0] != (Range{1, 100, 100, true}) {
+			t.Errorf("got %+v and isAccepted = %t, expected the entries 1 to 100 and IsFull = %t", states, isAccepted, isFull)
 		}
+		s.checkEntries()
 	}
-	s.compactWithQuota(sizeBytes * 2 / 3)
-	expectState(1, 100)
-	s.compactWithQuota(sizeBytes / 4)
-	expectState(61, 0)
-	s.SetCheckpoints(busyGroup, 59, 101)
-	expectState(61, 0)
-	s.SetCheckpoints(busyGroup, 59, 60)
-	expectState(61, 100)
+	expectState(sizeBytes*2/3, false)
+	expectState(sizeBytes/4, true)
+	s.SetCheckpoints(busyGroup, 0, 150)
+	expectState(sizeBytes/4, false)
+	s.appendEntries(busyGroup, 150, 100)
+	<-s.StartSync()
+	expectState(sizeBytes/4, true)
 }
 
 func TestReportedTimestampOutlastsTheEntriesOfItsRange(t *testing.T) {

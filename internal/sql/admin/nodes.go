@@ -130,6 +130,8 @@ func listWitnesses(c *exec.Context) (rows [][]types.Value, err error) {
 				continue
 			case !slices.Contains(group.Witnesses, id):
 				state = "replaced"
+			case log.IsFull:
+				state = "full"
 			case !log.IsContiguous:
 				state = "awaiting checkpoint"
 			}
