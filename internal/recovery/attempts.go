@@ -31,7 +31,7 @@ func (s *Service) describeSources(ctx context.Context, plan *RegionPlan) (source
 		mutex.Lock()
 		defer mutex.Unlock()
 		if source, isLost := sources[group]; isLost {
-			source.Summaries, source.Owned = result.Summaries, result.Owned
+			source.Summaries, source.Owned, source.Released = result.Summaries, result.Owned, result.Released
 			sources[group] = source
 		}
 		for id, summary := range result.Summaries {

@@ -16,8 +16,8 @@ type attemptSummaries = map[regional.AttemptID]regional.AttemptSummary
 
 // sourceState is the state of a Source, apart from its rows.
 type sourceState struct {
-	Summaries attemptSummaries
-	Owned     replica.Ownership
+	Summaries       attemptSummaries
+	Owned, Released replica.Ownership
 	// loggedThrough is the timestamp through which the source has every prepare. With isExact it has no other.
 	loggedThrough hlc.Timestamp
 	isExact       bool

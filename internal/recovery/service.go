@@ -106,11 +106,11 @@ type request struct {
 }
 
 type reply struct {
-	Failure   string
-	Node      nodeState
-	Summaries attemptSummaries
-	Owned     replica.Ownership
-	Topology  []byte
+	Failure         string
+	Node            nodeState
+	Summaries       attemptSummaries
+	Owned, Released replica.Ownership
+	Topology        []byte
 	// Resume is the transfer.Resume of the next step, or nil after the last.
 	Resume       []byte
 	Entries      [][]byte
@@ -214,6 +214,7 @@ func (s *Service) performSourceStep(ctx context.Context, source *host.FencedRepl
 	switch incoming.Step {
 	case stepSummarizeAttempts:
 		result.Summaries, result.Owned = source.DescribeState()
+		result.Released = source.GetReleasedSpans()
 	case stepDecideAttempts:
 		err = source.DecideAttempts(ctx, incoming.Commits)
 	case stepTransferRows:

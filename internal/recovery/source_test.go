@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 var createUnreplicatedOrders = strings.Replace(createOrders, "WITH (", "WITH (read_replicas = 0, ", 1)
@@ -65,6 +66,29 @@ func TestS20MoveKeepsItsSourceUntilACopyOfTheTargetHasTheRows(t *testing.T) {
 		cluster.Network.Heal()
 		wipeAndRestart(t, cluster, 5, 6, 7, 8)
 		requireOutput(t, cluster, copyNode, acceptLoss("eu-west"))
+		expectTrue(t, connection, hasAllOrders)
+	})
+}
+
+func TestS20SourceRemembersAReleaseAcrossARestart(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(1), acceptPartial("eu-west")
+		servertest.Execute(t, connection, createUnreplicatedOrders+"; INSERT INTO orders VALUES (101, 0)")
+		options.Backup = takeBackup(t, connection, "")
+		servertest.Execute(t, connection, "DELETE FROM orders WHERE id = 101")
+		source, err := cluster.GetServer(9).Placement().Host.GetFencedReplica(findGroup(t, connection, "orders"))
+		testutil.RequireNoError(t, err)
+		servertest.Execute(t, connection, "SELECT regionsql.move_range('orders', 1)")
+		for start := time.Now(); len(source.GetReleasedSpans()) == 0; time.Sleep(100 * time.Microsecond) {
+			if time.Since(start) > 20*time.Second {
+				t.Fatal("node 9 has not applied the release")
+			}
+		}
+		cluster.Kill(7, 8)
+		time.Sleep(70 * time.Second) // The checkpoint after the release becomes durable.
+		cluster.Restart(9)
+		wipeAndRestart(t, cluster, 7, 8)
+		requireOutput(t, cluster, 1, options, "orders +the voter on node 9")
 		expectTrue(t, connection, hasAllOrders)
 	})
 }

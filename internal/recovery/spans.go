@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/topology"
@@ -29,18 +30,25 @@ func (p *RegionPlan) assignParts(view *topology.Topology, sources sourceSet) {
 		if whole.Kind == EmptyGroup || !whole.IsUnexported && len(p.Refusals) == 0 {
 			p.Parts = append(p.Parts, whole)
 		} else {
-			p.Parts = append(p.Parts, whole.splitByOwnership(sources[entry.Group].Owned)...)
+			p.Parts = append(p.Parts, whole.splitByOwnership(sources[entry.Group])...)
 		}
 	}
 }
 
-func (p Part) splitByOwnership(ownership replica.Ownership) (parts []Part) {
+func (p Part) splitByOwnership(source sourceState) (parts []Part) {
 	unowned := replica.Ownership{{Span: p.Span}}
-	for _, owned := range ownership {
+	addPart := func(span kv.Span, completeThrough hlc.Timestamp) {
 		part := p
-		if _, part.Span, _ = p.Span.Cut(owned.Span); !part.Span.IsEmpty() {
-			parts, unowned = append(parts, part), unowned.Remove(owned.Span)
+		part.CompleteThrough = completeThrough
+		if _, part.Span, _ = p.Span.Cut(span); !part.Span.IsEmpty() {
+			parts, unowned = append(parts, part), unowned.Remove(span)
 		}
+	}
+	for _, owned := range source.Owned {
+		addPart(owned.Span, p.CompleteThrough)
+	}
+	for _, released := range source.Released {
+		addPart(released.Span, min(p.CompleteThrough, released.Since))
 	}
 	for _, rest := range unowned {
 		p.Span, p.CompleteThrough = rest.Span, 0

@@ -8,4 +8,8 @@ copy restarted. The plan said `it lacks rows that were being moved`, although th
 **Fix.** A replica queues no checkpoint between a release and the next move step, so a restart replays the release from the log or the [saved
 tail](restart-drops-last-copy-rows.md).
 
-**Test.** `TestS20CopyRemembersAReleaseAcrossARestart`.
+**It returned.** The [replay to one timestamp](../design/replay-to-one-timestamp.md) deleted this fix and its test, since an accepted plan trusts the directory. But a refused plan,
+or one for an unexported group, still asks each source for its spans, and took a released span for incomplete. With `--backup` it then loaded an older backup under the source's
+rows, which restored deleted rows. The checkpoint now records the release, because a standby must not postpone its checkpoints.
+
+**Test.** `TestS20SourceRemembersAReleaseAcrossARestart`.

@@ -87,7 +87,8 @@ func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits reg
 // FencedReplica is a state of a regional group that no further log entry changes.
 type FencedReplica struct{ replica *Replica }
 
-// GetFencedReplica returns this node's replica of group. Unless the group is fenced, only DescribeState may be called.
+// GetFencedReplica returns this node's replica of group. Unless the group is fenced, only DescribeState and
+// GetReleasedSpans may be called.
 func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
 	r := h.findRegional(group)
 	if r == nil {
@@ -101,6 +102,13 @@ func (f *FencedReplica) DescribeState() (map[regional.AttemptID]regional.Attempt
 	f.replica.mutex.RLock()
 	defer f.replica.mutex.RUnlock()
 	return f.replica.regional.SummarizeAttempts(), f.replica.state.Owned
+}
+
+// GetReleasedSpans is regional.Machine.GetReleasedSpans.
+func (f *FencedReplica) GetReleasedSpans() replica.Ownership {
+	f.replica.mutex.RLock()
+	defer f.replica.mutex.RUnlock()
+	return f.replica.regional.GetReleasedSpans()
 }
 
 // DecideAttempts commits the attempts of commits. It takes the outcome of each other attempt from the global log or

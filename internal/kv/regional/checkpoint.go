@@ -19,6 +19,7 @@ type checkpointBody struct {
 	attempts     []*attempt
 	outcomes     []outcome
 	lastPrepare  hlc.Timestamp
+	released     replica.Ownership
 }
 
 func (b *checkpointBody) Code(c *codec.Codec) {
@@ -26,7 +27,8 @@ func (b *checkpointBody) Code(c *codec.Codec) {
 	codec.Slice(c, &b.attempts, codec.Pointer)
 	codec.Messages(c, &b.outcomes)
 	codec.Int(c, &b.lastPrepare)
-	replica.CodeEmptyFields(c, replica.GlobalFieldCount)
+	codec.Messages(c, (*[]replica.OwnedSpan)(&b.released)) // Formats before 5 have an empty field here.
+	replica.CodeEmptyFields(c, replica.GlobalFieldCount-1)
 }
 
 func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
@@ -48,6 +50,7 @@ func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
 	body := &checkpointBody{
 		outcomePages: slices.Clone(m.outcomes.pages),
 		lastMoveStep: m.lastMoveStep,
+		released:     m.released,
 		lastPrepare:  m.outcomes.lastPrepare,
 	}
 	for pending := range m.listAttempts {
@@ -67,7 +70,7 @@ func (m *Machine) Load(stored storage.State) error {
 	if err := m.LoadCheckpoint(stored, &body); err != nil {
 		return err
 	}
-	m.lastMoveStep, m.lastMoveStepAt = body.lastMoveStep, 0
+	m.lastMoveStep, m.lastMoveStepAt, m.released = body.lastMoveStep, 0, body.released
 	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
 	for _, loaded := range body.outcomes {
 		m.outcomes.appendOutcome(loaded)

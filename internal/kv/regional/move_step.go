@@ -68,10 +68,12 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 	}
 	m.lastMoveStep = step.Position
 	m.lastMoveStepAt = step.timestamp
+	m.released = nil
 	m.Versions.Install(step.Writes, step.timestamp, step.timestamp)
 	switch step.Step {
 	case protocol.MoveRelease:
 		m.Owned = m.Owned.Remove(step.Span)
+		m.released = replica.Ownership{{Span: step.Span, Since: step.timestamp}}
 		if m.leadership != nil {
 			m.leadership.outgoing = nil
 			m.releaseMovedLocks(step.Span, now)
@@ -81,6 +83,10 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 		m.Owned = m.Owned.Add(replica.OwnedSpan{Span: step.Span, Since: step.timestamp, ChangesSince: changesSince})
 	}
 }
+
+// GetReleasedSpans returns the span of the last move step, if that is a release. The replica has all rows that the span
+// had at its Since. It only reads.
+func (m *Machine) GetReleasedSpans() replica.Ownership { return m.released }
 
 // releaseMovedLocks releases the transactions that have a lock in a span which the group does not own,
 // and reports whether none is left. Should the span return, such a lock would exempt from validation a
