@@ -22,13 +22,15 @@ type exportState struct {
 	// global entries above Frontier.
 	isDestroyed     bool
 	earlyWatermarks frontier.Watermarks
+	witnesses       map[kv.GroupID]frontier.WitnessList
+	policyChangedAt hlc.Timestamp
 }
 
 func newExportState(exports *frontier.State, view *topology.Topology, region kv.RegionID) exportState {
 	isInRegion := func(id kv.GroupID) bool { return view.Groups[id] != nil && view.Groups[id].Partition.Home == region }
 	return exportState{
 		exports.Regions[region], view, exports.EmptyThrough, exports.CreatedAt, slices.ContainsFunc(exports.LostGroups, isInRegion),
-		exports.EarlyWatermarks,
+		exports.EarlyWatermarks, exports.Witnesses, exports.PolicyChangedAt[region],
 	}
 }
 
@@ -164,6 +166,8 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 		return "the global group was lost too"
 	case lossCount == 0:
 		return "the region tolerates no loss"
+	case p.Timestamp < export.policyChangedAt:
+		lossCount = 1
 	}
 	for _, id := range p.groups {
 		if view.Groups[id].ExportState != topology.Exported {
@@ -171,6 +175,9 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 		}
 		if p.Timestamp < export.getLogged(id).Frontier {
 			return "a witness has lost entries that it had reported, or a group had only just begun to export"
+		}
+		if p.Timestamp < export.witnesses[id].RemovedAt {
+			return fmt.Sprintf("a witness of group %d was replaced at the time of the loss", id)
 		}
 		missingRegions := map[kv.RegionID]bool{}
 		for _, witness := range view.Groups[id].Witnesses {

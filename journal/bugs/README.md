@@ -417,3 +417,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A group without witnessed logs was recovered as empty](group-without-witnesses-taken-for-empty.md) | A refusal below the logged frontier |
 | [A schema change outlasted a cut again, and stored a row's values in every region](first-test-of-jobs.md) | A rollback after a minute; redacted errors |
 | [The original of a moved disk lost the commits of its copy](copy-on-another-machine.md) | A leader alone confirms no suspect disk; a start records its process |
+| [A witness at twice its quota dropped entries that it had reported](witness-quota-drops-reported-entries.md) | A full log refuses entries |
+| [The zero-loss certificate ignored a gateway's older topology](certificate-ignores-earlier-witnesses.md) | T must follow the last change of the witnesses and of k |

@@ -41,6 +41,20 @@ func (p *LostPeriod) Code(c *codec.Codec) {
 	codec.Int(c, &p.Through)
 }
 
+// WitnessList is the witnesses of a group.
+type WitnessList struct {
+	Nodes []kv.NodeID
+	// RemovedAt is the timestamp of the last commit that removed a witness, or zero. A frontier below it may rest on
+	// the report of a node that is not among Nodes (X1).
+	RemovedAt hlc.Timestamp
+}
+
+// Code implements codec.Message.
+func (l *WitnessList) Code(c *codec.Codec) {
+	codec.Slice(c, &l.Nodes, codec.Uint)
+	codec.Int(c, &l.RemovedAt)
+}
+
 // State is the part of the global group's replicated state that concerns exports. It is immutable: each change returns
 // a copy. The zero value is that of an empty log.
 type State struct {
@@ -58,6 +72,11 @@ type State struct {
 	LostPeriods []LostPeriod
 	// EarlyWatermarks has the last early watermark of each group, until it retires.
 	EarlyWatermarks Watermarks
+	// Witnesses has the groups that have had witnesses, until they retire.
+	Witnesses map[kv.GroupID]WitnessList
+	// PolicyChangedAt has the timestamp of each region's last topology.ExportPolicy. A frontier below it may rest on the
+	// reports from a single region.
+	PolicyChangedAt map[kv.RegionID]hlc.Timestamp
 }
 
 // Code implements codec.Message.
@@ -68,6 +87,8 @@ func (s *State) Code(c *codec.Codec) {
 	codec.Slice(c, &s.LostGroups, codec.Uint)
 	codec.Messages(c, &s.LostPeriods)
 	s.EarlyWatermarks.Code(c)
+	codec.Map(c, &s.Witnesses, codec.Uint, codec.Nested)
+	codec.Map(c, &s.PolicyChangedAt, codec.Uint, codec.Int)
 }
 
 // UpdateEarlyWatermarks returns s with the entries of changed.
@@ -91,8 +112,16 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 	next := *s
 	next.EmptyThrough = maps.Collect(maps.All(s.EmptyThrough))
 	next.CreatedAt = maps.Collect(maps.All(s.CreatedAt))
+	next.Witnesses = maps.Collect(maps.All(s.Witnesses))
+	if listed := s.Witnesses[group.ID]; !slices.Equal(listed.Nodes, group.Witnesses) {
+		if slices.ContainsFunc(listed.Nodes, func(node kv.NodeID) bool { return !slices.Contains(group.Witnesses, node) }) {
+			listed.RemovedAt = timestamp
+		}
+		next.Witnesses[group.ID] = WitnessList{group.Witnesses, listed.RemovedAt}
+	}
 	switch {
 	case len(group.Voters) == 0:
+		delete(next.Witnesses, group.ID)
 		delete(next.CreatedAt, group.ID)
 		delete(next.EmptyThrough, group.ID)
 		next.EarlyWatermarks = maps.Clone(s.EarlyWatermarks)
@@ -105,6 +134,14 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 	case group.Version == 1:
 		next.CreatedAt[group.ID] = timestamp
 	}
+	return &next
+}
+
+// UpdatePolicy returns s after a commit at timestamp has written the export policy of region.
+func (s *State) UpdatePolicy(region kv.RegionID, timestamp hlc.Timestamp) *State {
+	next := *s
+	next.PolicyChangedAt = maps.Collect(maps.All(s.PolicyChangedAt))
+	next.PolicyChangedAt[region] = timestamp
 	return &next
 }
 

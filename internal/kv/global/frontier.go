@@ -151,15 +151,18 @@ func (m *Machine) maybeLogFrontiers() {
 	}
 }
 
-// applyTopologyWrite notes when a group is assigned or retired. The host reports a record that cannot be decoded.
+// applyTopologyWrite notes when a group or an export policy changes. The host reports a record that cannot be decoded.
 func (m *Machine) applyTopologyWrite(write protocol.Write, timestamp hlc.Timestamp) {
 	m.applied.ChangesTopology = true
 	if !topology.RecordSpan.Contains(write.Key) {
 		return
 	}
 	record, _ := topology.DecodeRow(write.Value)
-	if group, isGroup := record.(*topology.Group); isGroup {
-		m.exports = m.exports.UpdateGroup(group, timestamp)
+	switch record := record.(type) {
+	case *topology.Group:
+		m.exports = m.exports.UpdateGroup(record, timestamp)
+	case *topology.ExportPolicy:
+		m.exports = m.exports.UpdatePolicy(record.Region, timestamp)
 	}
 }
 
