@@ -83,10 +83,13 @@ func (m *Manager) compactWitnessStore() error {
 
 // getWitnessQuota returns the quota of a store that has usedBytes of entries.
 func (m *Manager) getWitnessQuota(usedBytes int) int {
-	if m.config.MeasureDisk == nil || usedBytes <= minWitnessQuota {
+	if m.config.MeasureDisk == nil {
 		return maxWitnessQuota
 	}
 	freeBytes, reservedBytes := m.config.MeasureDisk()
+	if freeBytes < reservedBytes/2 {
+		return 1 // minWitnessQuota could exhaust the disk, and stop the node.
+	}
 	availableBytes := min(freeBytes-min(freeBytes, reservedBytes), witnessQuotaDivisor*maxWitnessQuota)
 	return min(max((int(availableBytes)+usedBytes)/witnessQuotaDivisor, minWitnessQuota), maxWitnessQuota)
 }

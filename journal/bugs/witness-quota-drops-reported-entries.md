@@ -15,5 +15,8 @@ acknowledged region-durable commits, and 191 of 200 balances disagreed with thei
 
 The leader adds that standby only once the frontier has reached the end of the full logs. While another group stalls the frontier, each new standby would pause too, and cost the witnesses two more quotas.
 
+The same run then kept all 1,470 acknowledged commits. In another, the log exhausted the disk and the node exited: twice the least quota equals the least reserve.
+So every log is now full once half of the reserve is used (`TestWitnessQuotaEndsAtHalfOfTheReserve`).
+
 **Tests.** `TestFullLogKeepsItsEntriesAndResumesForANewStandby` replaces the test that expected the drop. `TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem` covers the leader's rule.
 No test in CI fills a cluster's quota, which takes 256 MiB for each witness.
