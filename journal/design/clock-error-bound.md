@@ -57,3 +57,13 @@ The price is that a clock which is wrong through an asymmetric path to its sourc
 **The argument holds for the suspension.** For the drift, H′ is a valid history, so no node can prove the fault. But it does not follow that nothing helps: refusing in H′ is safe, and costs only availability on a link that is as asymmetric as in H′.
 The test's offset of 85 ms needs one-way delays of 5 and 75 ms there. A node could refuse on the midpoint estimate of its offset, as it does after a step, or the operator could configure a least one-way delay.
 Either narrows the undetected range from half a round trip to the link's asymmetry, and neither closes it. Neither is built: with the first, lasting congestion in one direction would stop a region whose clocks are right.
+
+## Checked by a third model
+
+Both pairs of histories are valid, but only under the premise that a read sends no message at all. For the drift of a region nothing less than a WAN round trip would help, so that argument holds.
+
+**The suspension of one machine has a fix, which is not built.** Its peers in the region have correct clocks. A fresh read could wait for a reply from one of them to a request that was sent after the read began.
+The read would stay in its region, so this does not give up local reads. It costs each fresh read a round trip between zones, and cannot help a node that is alone in its region.
+
+The stale period also lasts beyond the node's first read. In the expected-failure test, a read 150 ms after the links returned was stale, and one after 300 ms was refused.
+With a link to only one peer of its region, a read after 500 ms was still stale. Whether a message had arrived by then was not examined.

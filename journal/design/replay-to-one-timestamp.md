@@ -63,6 +63,9 @@ the lost period is refused. For the values that only clients saw, the recovery s
 **The argument on the split holds,** and a one-way cut behaved like a complete one. But `--destroyed` guards only whole regions. In virtual time, the isolated node of a region of three, with only a global table,
 split its cluster with `--accept-data-loss` alone, after the printed warning. A leaderless regional group would make it ask for `--destroyed` or `--accept-partial-transactions`.
 
+A third model confirmed the argument from reading, with one unstated premise: the majority must keep committing through a cut of any length. A lease from every region would prevent the split, and give that up.
+The gap in the guard does have a fix, which is not built: the operator could name each unreachable global voter, as `--destroyed` names each region.
+
 **The argument on sequences holds only for `setval` and `RESTART`.**
 
 - For `nextval` a fix exists. Reservations could stay within the skipped distance of the last position that every region has synced. That stops `nextval` only after 2^26 values in one cut, not in every cut:
