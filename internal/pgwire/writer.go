@@ -58,7 +58,7 @@ func (w *messageWriter) WriteRowDescription(columns []exec.Column, formats sql.F
 		buffer = append(append(buffer, column.Name...), 0)
 		buffer = binary.BigEndian.AppendUint32(buffer, column.TableOID)
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Number))
-		buffer = binary.BigEndian.AppendUint32(buffer, column.Type.OID)
+		buffer = binary.BigEndian.AppendUint32(buffer, column.Type.GetResultOID())
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.Size()))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.Modifier))
 		buffer = binary.BigEndian.AppendUint16(buffer, getFormatCode(formats.IsBinary(i)))

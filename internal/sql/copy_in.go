@@ -138,7 +138,7 @@ func canStartWithByteOrderMark(t types.Type) bool {
 		return true
 	}
 	return t.Category() == types.EnumCategory &&
-		slices.ContainsFunc(t.Enum.Labels, func(label types.EnumLabel) bool {
+		slices.ContainsFunc(t.ListLabels(), func(label types.EnumLabel) bool {
 			return strings.HasPrefix(label.Text, copyformat.ByteOrderMark)
 		})
 }

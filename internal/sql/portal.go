@@ -86,7 +86,7 @@ func (s *Session) checkBinding(p *prepared, binding *Binding) error {
 }
 
 func (s *Session) decodeParameter(p *prepared, t types.Type, data []byte, isBinary bool) (_ types.Value, err error) {
-	if t.Enum != nil { // The labels may have changed since p was prepared.
+	if t.Definition != nil { // The labels or fields may have changed since p was prepared.
 		err = s.refreshCatalogFor(p)
 		if err == nil {
 			t, err = s.getCatalog().RefreshType(t)

@@ -44,7 +44,7 @@ func (s *Session) runPrepare(st *step, node *pg_query.PrepareStmt) (completion, 
 		if err != nil {
 			return completion{}, err
 		}
-		p.declaredTypes = append(p.declaredTypes, parameterType.Base())
+		p.declaredTypes = append(p.declaredTypes, parameterType.WithoutModifier())
 	}
 	s.txn.Request.IsIrreversible = true
 	return newCompletion("PREPARE"), s.addPrepared(node.Name, p)
@@ -95,7 +95,7 @@ func (s *Session) evaluateArguments(
 		if err := plan.CheckTypeNamespaces(&s.txn.Schema.Resolver, argument); err != nil {
 			return nil, err
 		}
-		t, _ := s.getCatalog().GetType(parameterTypes[i].OID) // An enum may have changed.
+		t, _ := s.getCatalog().GetType(parameterTypes[i].GetCatalogOID()) // Its definition may have changed.
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
 			return nil, err
 		}

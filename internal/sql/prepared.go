@@ -312,7 +312,7 @@ func (s *Session) DescribeStatement(name string) (Description, error) {
 	p.descriptionCount++
 	description, err := s.describeResult(p)
 	for _, parameterType := range p.parameterTypes {
-		description.ParameterOIDs = append(description.ParameterOIDs, parameterType.OID)
+		description.ParameterOIDs = append(description.ParameterOIDs, parameterType.GetCatalogOID())
 	}
 	return description, err
 }

@@ -60,7 +60,7 @@ func (s *Session) listPreparedStatements() (rows [][]types.Value) {
 	for name, p := range s.statements {
 		var parameterTypes []types.Value
 		for _, parameterType := range p.parameterTypes {
-			parameterTypes = append(parameterTypes, types.NewInt(int64(parameterType.OID)))
+			parameterTypes = append(parameterTypes, types.NewInt(int64(parameterType.GetCatalogOID())))
 		}
 		if name != "" {
 			isFromSQL := types.NewBool(p.statement != nil && p.statement.IsInner)

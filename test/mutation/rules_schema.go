@@ -24,7 +24,7 @@ var schemaConflictMutations = []mutation{
 	{"server", schemaConflictTest, "sql/pgcatalog/names.go", "s.RecordUse(oid)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "parents = append(parents, key.Parent)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "shadowing = append(shadowing, namespace)", ""},
-	{"server", schemaConflictTest, schemaUsageFile, "; enum != nil {", "; false {"},
+	{"server", schemaConflictTest, schemaUsageFile, "; IsStandaloneType(original) {", "; false {"},
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Owner)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Namespace)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, c.ListMemberships(oid, false)...)", ""},

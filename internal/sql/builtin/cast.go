@@ -65,6 +65,10 @@ func findBaseCast(from, to types.Type) (Cast, CastContext) {
 		return newInputCast(to), Implicit
 	case from.IsArray() && to.IsArray():
 		return findArrayCast(from, to)
+	case from.IsComposite() && to.Is(types.Record):
+		return Cast{}, Implicit
+	case from.Is(types.Record) && to.IsComposite():
+		return Cast{newRecordCast(to), Stable}, Implicit
 	case from.Category() == types.StringCategory:
 		return findCastFromString(from, to)
 	case to.Category() == types.StringCategory:
@@ -136,7 +140,7 @@ func getFormatVolatility(t types.Type) Volatility {
 	if t.IsArray() {
 		t = t.Element()
 	}
-	if t.Category() == types.DateTimeCategory || t.Is(types.Record) || t.IsObjectIdentifier() && !t.Is(types.Oid) {
+	if t.Category() == types.DateTimeCategory || t.IsComposite() || t.IsObjectIdentifier() && !t.Is(types.Oid) {
 		return Stable
 	}
 	return Immutable
@@ -174,7 +178,7 @@ func findCastFromString(from, to types.Type) (Cast, CastContext) {
 	if from.Is(types.BPChar) && to.Category() == types.StringCategory {
 		cast = newTextualCast(to, func(_ *Context, v Value) string { return strings.TrimRight(v.Text(), " ") })
 	}
-	if to.Enum != nil {
+	if to.Contains(types.Type.IsEnum) {
 		cast.Volatility = Stable
 	}
 	switch isString := to.Category() == types.StringCategory; {
@@ -205,7 +209,7 @@ func findCastToString(from, to types.Type) (Cast, CastContext) {
 		return types.FormatText(&c.Env, from, v)
 	})
 	cast.Volatility = getFormatVolatility(from)
-	if from.Enum != nil || from.Is(types.Interval) || from.Element().Is(types.Interval) {
+	if from.Contains(types.Type.IsEnum) || from.Is(types.Interval) || from.Element().Is(types.Interval) {
 		cast.Volatility = Stable // A label can be renamed, and IntervalStyle can change.
 	}
 	if from.Info().Kind == types.FloatKind || from.Element().Info().Kind == types.FloatKind {

@@ -26,7 +26,7 @@ func defineEnumFunction(signature string, compute func(values, arguments []Value
 	declareIn(functions, signature+" stable nonstrict", Function{Specialize: func(f *Function) error {
 		f.Eval = func(_ *Context, arguments []Value) (Value, error) {
 			var values []Value
-			for _, label := range f.Arguments[0].Enum.Labels {
+			for _, label := range f.Arguments[0].ListLabels() {
 				values = append(values, types.NewInt(label.Rank))
 			}
 			return compute(values, arguments), nil

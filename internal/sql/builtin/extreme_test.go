@@ -23,8 +23,8 @@ var extremeInputs = []string{"", "0", "1", "-1", "2", "0.5", "32767", "-32768", 
 	"[-2147483648:-2147483648]={1}", "null", "[]", `{"a": [1, {"1": null}]}`, "00000000-0000-0000-0000-000000000000"}
 
 func listExtremeValues(t types.Type) (values []Value) {
-	if t.Enum != nil {
-		return []Value{types.NewInt(t.Enum.Labels[0].Rank)}
+	if t.IsEnum() {
+		return []Value{types.NewInt(t.ListLabels()[0].Rank)}
 	}
 	for _, text := range extremeInputs {
 		if v, err := types.ParseText(nil, t, text); err == nil {
@@ -82,7 +82,7 @@ func getSampleType(parameter types.Type) types.Type {
 	case parameter.Is(types.AnyArray) || parameter.Is(types.AnyCompatibleArray):
 		return types.TextArray
 	case parameter.OID == types.AnyEnumOID:
-		return types.Enum{OID: 20000, ArrayOID: 20001, Name: "sample", Labels: []types.EnumLabel{{Text: "only"}}}.NewType()
+		return types.Definition{OID: 20000, ArrayOID: 20001, Name: "sample", Labels: []types.EnumLabel{{Text: "only"}}}.NewType()
 	case isPolymorphic(parameter):
 		return types.Text
 	}
@@ -94,7 +94,8 @@ func TestFunctionsSurviveExtremeArguments(t *testing.T) {
 	random, c := rand.New(rand.NewPCG(1, 0)), &Context{Ctx: context.Background()}
 	for _, declared := range append(ListFunctions(), ListOperators()...) {
 		needsSession := declared.Volatility == Volatile || len(declared.Arguments) == 0 || strings.HasPrefix(declared.Name, "current_")
-		if needsSession || declared.Kind == WindowKind || slices.Contains(declared.Arguments, types.Record) {
+		needsRecord := slices.Contains(declared.Arguments, types.Record) || strings.Contains(declared.Name, "populate_record")
+		if needsSession || declared.Kind == WindowKind || needsRecord {
 			continue
 		}
 		var argumentTypes []types.Type

@@ -79,6 +79,8 @@ type Function struct {
 	// NeedsColumnList marks a function that returns untyped records. The caller clears it after
 	// setting Columns from the column definition list.
 	NeedsColumnList bool
+	// NeedsDomainCheck marks a function whose caller must check the constraints of the domains in its result.
+	NeedsDomainCheck bool
 
 	// Specialize, if not nil, completes the resolved copy of a function that depends on the types
 	// of its arguments.

@@ -257,7 +257,9 @@ func instantiateFunction(f Function, arguments []types.Type) (*Function, error) 
 		parameters[i] = f.getParameter(i)
 		if parameters[i].Is(types.Any) && isUnknown(argument) {
 			parameters[i] = types.Text
-		} else if parameters[i].Is(types.Any) || parameters[i].Is(argument) {
+		} else if parameters[i].Is(types.Any) && argument.HasDomain() {
+			parameters[i] = argument
+		} else if parameters[i].Is(types.Any) || parameters[i].Is(argument) && !parameters[i].HasDomain() {
 			parameters[i] = argument.Base()
 		}
 		pending = append(pending, &parameters[i])

@@ -48,7 +48,7 @@ func init() {
 	Define("pg_sleep(float8) void volatile", sleepSeconds)
 	defineTyped("pg_typeof(any) regtype stable nonstrict",
 		func(_ *Context, argumentTypes []types.Type, _ []Value) (Value, error) {
-			return newInt(argumentTypes[0].OID), nil
+			return newInt(argumentTypes[0].GetCatalogOID()), nil
 		})
 	defineSequenceFunctions()
 	for _, suffix := range []string{"", "_shared"} {

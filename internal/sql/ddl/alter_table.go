@@ -39,6 +39,10 @@ var unsupportedCommands = map[schema.Kind][]pg_query.AlterTableType{
 }
 
 func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
+	if alter.Objtype == pg_query.ObjectType_OBJECT_TYPE {
+		s.alterComposite(alter)
+		return
+	}
 	relation := s.resolveAlteredRelation(alter.Relation, alter.Objtype, alter.MissingOk)
 	if relation == nil {
 		return

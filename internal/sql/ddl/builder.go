@@ -41,6 +41,10 @@ func (s *statement) buildTable(created *schema.Table) *tableBuilder {
 
 // finish completes the descriptor, puts it into the catalog and plans the pass over its rows.
 func (b *tableBuilder) finish() {
+	if b.table.Kind == schema.CompositeKind {
+		b.editor.Put(b.table)
+		return
+	}
 	if primary := b.table.PrimaryIndex(); len(primary.Columns) == 0 {
 		rowID := appendColumn(b.table, schema.Column{Name: "rowid", Type: types.UUID, NotNull: true, Hidden: true})
 		primary.OID, primary.Name, primary.Unique = b.allocateOID(), b.table.Name+"_rowid", true

@@ -49,3 +49,10 @@ func decodeChoices(encoded []*jobspb.Choice) []any {
 	}
 	return choices
 }
+
+// requireRepeatable fails a second run of the statement unless it has the same fingerprint as the first.
+func (s *statement) requireRepeatable(fingerprint string) {
+	if choose(s, func() string { return fingerprint }) != fingerprint {
+		pgerror.Raise(errConcurrentChange)
+	}
+}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,8 +48,11 @@ func checkCollation(name []*pg_query.Node, t types.Type) {
 }
 
 // setCollation applies the COLLATE clause of a column, which may be nil.
-func setCollation(column *schema.Column, clause *pg_query.CollateClause) {
+func (s *statement) setCollation(column *schema.Column, clause *pg_query.CollateClause) {
 	column.Collation = ""
+	if domain := s.editor.GetDomain(column.Type); domain != nil && clause == nil {
+		column.Collation = domain.Collation
+	}
 	if clause == nil {
 		return
 	}
@@ -79,7 +83,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 		column.Type = b.resolveColumnType(definition.TypeName)
 	}
 	checkColumnType(column)
-	setCollation(column, definition.CollClause)
+	b.setCollation(column, definition.CollClause)
 	isNullable := false
 	for _, node := range definition.Constraints {
 		switch constraint := node.GetConstraint(); constraint.Contype {
@@ -127,7 +131,7 @@ func (b *tableBuilder) addValueSource(column *schema.Column, constraint *pg_quer
 	case pg_query.ConstrType_CONSTR_GENERATED:
 		column.Generated = b.storeExpression(constraint.RawExpr, "column generation expression")
 	default:
-		if !column.Type.IsInteger() {
+		if !column.Type.IsInteger() || column.Type.IsDomain() {
 			fail(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
 		}
 		column.Identity = schema.Identity(constraint.GeneratedWhen[0])
@@ -142,7 +146,7 @@ func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 			column.Name, b.table.Name)
 	}
 	column.Default = ""
-	if node == nil || node.GetAConst().GetIsnull() {
+	if node == nil || node.GetAConst().GetIsnull() && !column.Type.IsDomain() { // NULL overrides a domain's default.
 		return
 	}
 	if len(parse.ListNodes[*pg_query.ColumnRef](node)) > 0 {
@@ -192,17 +196,26 @@ func (b *tableBuilder) checkGeneratedColumns() {
 // same for all rows is kept in the descriptor, so no row is written.
 func (b *tableBuilder) initializeExistingRows(column *schema.Column) {
 	b.needsRewrite = b.needsRewrite || column.Generated != ""
-	if column.Default == "" {
+	text := b.editor.GetEffectiveDefault(column)
+	if text != "" || column.Generated != "" {
+		b.requireUnstoredRowType(b.table)
+	}
+	if column.Generated != "" || text == "" && !column.Type.IsDomain() {
 		return
 	}
 	scope := b.newScope()
-	value := compileValue(scope, column.Default, column)
-	if exec.IsVolatile(value) {
-		b.change.Fill, b.fillDefaults[column.ID] = append(b.change.Fill, column.ID), column.Default
+	value := compileValue(scope, cmp.Or(text, "NULL"), column)
+	// A value that the domain excludes is an error only if the table has a row.
+	isExcluded := func() bool {
+		_, err := value.Eval(scope.NewState(b.Context))
+		return pgerrcode.IsIntegrityConstraintViolation(pgerror.GetCode(err))
+	}
+	if exec.IsVolatile(value) || column.Type.ContainsDomain() && isExcluded() {
+		b.change.Fill, b.fillDefaults[column.ID] = append(b.change.Fill, column.ID), cmp.Or(text, "NULL")
 		if sequence := b.findOwnedSequence(column); sequence != nil {
 			b.change.Sequences[column.ID] = sequence
 		}
-		b.needsOneTransaction = b.needsOneTransaction || !dml.CanFillOnline(value)
+		b.needsOneTransaction = b.needsOneTransaction || !exec.IsVolatile(value) || !dml.CanFillOnline(value)
 		return
 	}
 	encoded := choose(b.statement, func() string {
@@ -250,10 +263,11 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 	b.table.Parameters = slices.DeleteFunc(b.table.Parameters, func(p schema.Parameter) bool {
 		return p.Name == "region_from" && slices.Contains(splitColumnList(p.Value), column.Name)
 	})
-	d := &dropper{b.statement, "column " + column.Name + " of table " + b.table.Name, cascades}
+	d := &dropper{b.statement, describeColumn(b.table, column), cascades}
 	for _, view := range b.listViewsOnColumn(b.original, column.ID) {
 		d.dropDependentRelation(view)
 	}
+	d.dropFieldDependents(b.original, column)
 	for _, other := range slices.Clone(b.table.Columns) {
 		if slices.Contains(listUsedColumns(b.table, other.Generated), column.ID) {
 			d.requireCascade("column " + other.Name + " of table " + b.table.Name)
@@ -285,7 +299,8 @@ func hasSameEncoding(from, to types.Type) bool {
 	toLength, isToLimited := to.MaxLength()
 	isWiderNumber := isFromInteger && isToInteger && fromScale == toScale && fromMaximum <= toMaximum
 	isWiderText := table.IsText(from) && !to.Is(types.Name) && (!isToLimited || isFromLimited && fromLength <= toLength)
-	return from.IsExactly(to) || table.HaveEqualKeys(from, to) && (isWiderNumber || isWiderText)
+	return from.IsExactly(to) || from.StripDomain().IsExactly(to) ||
+		!to.HasDomain() && table.HaveEqualKeys(from, to) && (isWiderNumber || isWiderText)
 }
 
 // isPlainConversion reports whether using is absent, the column itself, or the column cast to its new type.
@@ -315,7 +330,7 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}
 	column.Type = b.resolveColumnType(definition.TypeName)
 	checkColumnType(column)
-	setCollation(column, definition.CollClause)
+	b.setCollation(column, definition.CollClause)
 	b.keepLiteralTypes(column.ID)
 	// Another collation can change the results of index expressions and checks.
 	keepsValues := hasSameEncoding(old.Type, column.Type) && old.Collation == column.Collation

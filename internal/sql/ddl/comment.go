@@ -19,7 +19,7 @@ func (s *statement) setComment(comment *pg_query.CommentStmt) {
 			t.FindIndex(names[len(names)-1]).Comment = text
 		})
 	case comment.Objtype == pg_query.ObjectType_OBJECT_COLUMN:
-		updateDescriptor(s, s.resolveOwnedRelation(newRangeVar(names[:len(names)-1]), anyKind), func(t *schema.Table) {
+		updateDescriptor(s, requireOwner(s, s.resolveColumnOwner(newRangeVar(names[:len(names)-1]))), func(t *schema.Table) {
 			resolveColumn(t, names[len(names)-1]).Comment = text
 		})
 	case comment.Objtype == pg_query.ObjectType_OBJECT_TABCONSTRAINT:
@@ -31,8 +31,11 @@ func (s *statement) setComment(comment *pg_query.CommentStmt) {
 					index.ConstraintComment = text
 				}
 			})
-	case comment.Objtype == pg_query.ObjectType_OBJECT_TYPE:
-		setObjectComment(s.resolveOwnedEnum(comment.Object.GetTypeName().Names))
+	case isTypeKind(comment.Objtype):
+		setObjectComment(s.resolveOwnedType(comment.Object.GetTypeName().Names, comment.Objtype))
+	case comment.Objtype == pg_query.ObjectType_OBJECT_DOMCONSTRAINT:
+		s.updateDomain(comment.Object.GetList().Items[0].GetTypeName().Names,
+			func(u *schema.UserType) { resolveDomainCheck(u, names[1]).Comment = text })
 	case comment.Objtype == pg_query.ObjectType_OBJECT_ROLE:
 		role := s.resolveRoleName(formatArgument(comment.Object))
 		s.requireRoleManager(role)

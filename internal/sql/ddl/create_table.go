@@ -49,7 +49,7 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 }
 
 // appendResultColumns adds the result columns of a query to relation, renamed by aliases.
-func appendResultColumns(relation *schema.Table, columns []exec.Column, aliases []*pg_query.Node) {
+func (s *statement) appendResultColumns(relation *schema.Table, columns []exec.Column, aliases []*pg_query.Node) {
 	if len(aliases) > len(columns) {
 		fail(pgerrcode.SyntaxError, "too many column names were specified")
 	}
@@ -57,7 +57,7 @@ func appendResultColumns(relation *schema.Table, columns []exec.Column, aliases 
 		if i < len(aliases) {
 			column.Name = formatArgument(aliases[i])
 		}
-		definition := schema.Column{Name: column.Name, Type: column.Type, Collation: column.Collation}
+		definition := schema.Column{Name: column.Name, Type: s.requireTypeUsage(column.Type), Collation: column.Collation}
 		checkColumnType(appendColumn(relation, definition))
 	}
 }
@@ -82,7 +82,7 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 		return
 	}
 	b := s.buildTable(created)
-	appendResultColumns(created, query.Columns, into.ColNames)
+	s.appendResultColumns(created, query.Columns, into.ColNames)
 	b.setParameters(into.Options, nil)
 	b.finish()
 	if !into.SkipData {

@@ -92,8 +92,8 @@ func (s *statement) dropDatabase(drop *pg_query.DropdbStmt) {
 	for _, relation := range s.editor.ListTables(database.OID) {
 		s.editor.Remove(relation.OID)
 	}
-	for _, enum := range s.editor.ListEnums(database.OID) {
-		s.editor.Remove(enum.OID)
+	for _, userType := range s.editor.ListUserTypes(database.OID) {
+		s.editor.Remove(userType.OID)
 	}
 	for _, namespace := range s.editor.ListNamespaces(database.OID) {
 		s.editor.Remove(namespace.OID)

@@ -44,6 +44,12 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 		return "CREATE TYPE", func() { s.createEnum(n.CreateEnumStmt) }
 	case *pg_query.Node_AlterEnumStmt:
 		return "ALTER TYPE", func() { s.alterEnum(n.AlterEnumStmt) }
+	case *pg_query.Node_CompositeTypeStmt:
+		return "CREATE TYPE", func() { s.createComposite(n.CompositeTypeStmt) }
+	case *pg_query.Node_CreateDomainStmt:
+		return "CREATE DOMAIN", func() { s.createDomain(n.CreateDomainStmt) }
+	case *pg_query.Node_AlterDomainStmt:
+		return "ALTER DOMAIN", func() { s.alterDomain(n.AlterDomainStmt) }
 	case *pg_query.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA", func() { s.createNamespace(n.CreateSchemaStmt) }
 	case *pg_query.Node_CreatedbStmt:

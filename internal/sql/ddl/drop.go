@@ -38,16 +38,15 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 	}
 	d := &dropper{statement: s, cascades: isCascade(drop.Behavior)}
 	var relations []*schema.Table
+	var droppedTypes []schema.Descriptor
 	for _, object := range drop.Objects {
 		s.skipOn(drop.MissingOk, undefinedCodes, func() {
 			switch kind, isRelation := relationKinds[drop.RemoveType]; {
 			case isRelation:
 				relations = append(relations,
 					s.resolveDroppedRelation(newRangeVar(listStrings(object.GetList().Items)), kind))
-			case drop.RemoveType == pg_query.ObjectType_OBJECT_TYPE:
-				enum := s.resolveEnum(object.GetTypeName().Names)
-				s.requireDropPrivilege(enum, enum.Namespace)
-				d.dropEnum(enum)
+			case isTypeKind(drop.RemoveType):
+				droppedTypes = append(droppedTypes, s.resolveDroppedType(object.GetTypeName().Names, drop.RemoveType))
 			case drop.RemoveType == pg_query.ObjectType_OBJECT_INDEX:
 				name := newRangeVar(listStrings(object.GetList().Items))
 				owner := s.resolveIndex(name)
@@ -61,6 +60,7 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 		})
 	}
 	d.dropRelations(relations...)
+	dropTypes(d, droppedTypes)
 }
 
 // requireDropPrivilege checks that the user owns descriptor or its namespace.
@@ -101,6 +101,9 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 			inner.dropDependentRelation(view)
 		}
 		inner.dropDependentExpressions(relation.OID)
+		if relation.Kind != schema.SequenceKind {
+			inner.dropTypeDependents(d.editor.GetRowType(relation))
+		}
 		for _, index := range relation.Indexes {
 			if !index.Hidden {
 				inner.dropIndexDependents(index.OID)
@@ -184,10 +187,11 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 		}
 	}
 	inner.dropRelations(relations...)
-	for _, enum := range d.listEnums(namespace.GetObject().OID) {
-		inner.requireCascade(describeObject(enum))
-		inner.dropEnum(enum)
+	userTypes := d.listUserTypes(namespace.GetObject().OID)
+	for _, userType := range userTypes {
+		inner.requireCascade(describeObject(userType))
 	}
+	dropTypes(inner, userTypes)
 	inner.dropDependentExtensions(namespace.GetObject().OID)
 	d.editor.Remove(namespace.GetObject().OID)
 	d.removeDefaultGrants(func(rule *schema.DefaultGrant) bool { return rule.Namespace == namespace.GetObject().OID })

@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -19,58 +19,8 @@ const (
 	rankInterval = 1 << 40
 )
 
-func splitTypeName(nodes []*pg_query.Node) (namespaceName, name string) {
-	parsed := newRangeVar(listStrings(nodes))
-	rejectIf(parsed.Catalogname != "", "a database name in a type name")
-	return parsed.Schemaname, parsed.Relname
-}
-
-func (s *statement) resolveOwnedEnum(names []*pg_query.Node) *schema.Enum {
-	return requireOwner(s, s.resolveEnum(names))
-}
-
-// requireTypeNamespace checks that the user may use the namespace that qualifies the name of a type.
-func (s *statement) requireTypeNamespace(names []*pg_query.Node) {
-	qualifier := newRangeVar(listStrings(names)).Schemaname
-	if namespace := s.editor.FindNamespace(s.resolver.Database, qualifier); namespace != nil {
-		s.requirePrivilege(namespace, schema.Usage)
-	}
-}
-
-func (s *statement) resolveColumnType(name *pg_query.TypeName) types.Type {
-	s.requireTypeNamespace(name.Names)
-	return pgerror.Must(plan.ResolveType(s.resolver, name))
-}
-
-func (s *statement) resolveEnum(names []*pg_query.Node) *schema.Enum {
-	s.requireTypeNamespace(names)
-	enum := s.resolver.FindEnum(splitTypeName(names))
-	if enum == nil {
-		fail(pgerrcode.UndefinedObject, `type "%s" does not exist`, strings.Join(listStrings(names), "."))
-	}
-	return enum
-}
-
-func (s *statement) listEnums(namespace schema.OID) []*schema.Enum {
-	return slices.DeleteFunc(s.editor.ListEnums(s.resolver.Database), func(enum *schema.Enum) bool {
-		return enum.Namespace != namespace
-	})
-}
-
-func (s *statement) requireUnusedTypeName(namespace schema.OID, name string) {
-	if s.editor.FindEnum(namespace, name) != nil || s.editor.FindTable(namespace, name) != nil {
-		fail(pgerrcode.DuplicateObject, `type "%s" already exists`, name)
-	}
-}
-
 func (s *statement) createEnum(create *pg_query.CreateEnumStmt) {
-	namespaceName, name := splitTypeName(create.TypeName)
-	namespace := s.resolveCreationNamespace(namespaceName).OID
-	s.requireUnusedTypeName(namespace, name)
-	enum := &schema.Enum{
-		Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: s.user}, Namespace: namespace,
-		ArrayOID: s.allocateOID(),
-	}
+	enum := s.startUserType(create.TypeName)
 	for i, text := range listStrings(create.Vals) {
 		s.requireNewLabel(enum, text)
 		s.insertLabel(enum, i, text)
@@ -78,24 +28,24 @@ func (s *statement) createEnum(create *pg_query.CreateEnumStmt) {
 	s.editor.Put(enum)
 }
 
-func (s *statement) requireNewLabel(enum *schema.Enum, text string) {
+func (s *statement) requireNewLabel(enum *schema.UserType, text string) {
 	if len(text) > types.MaxNameBytes {
 		fail(pgerrcode.InvalidName, `invalid enum label "%s"`, text)
 	}
-	if s.editor.GetEnumType(enum).Enum.FindLabel(text) >= 0 {
+	if types.FindLabel(enum.Labels, text) >= 0 {
 		fail(pgerrcode.DuplicateObject, `enum label "%s" already exists`, text)
 	}
 }
 
-func (s *statement) resolveLabel(enum *schema.Enum, text string) (index int) {
-	index = s.editor.GetEnumType(enum).Enum.FindLabel(text)
+func (s *statement) resolveLabel(enum *schema.UserType, text string) (index int) {
+	index = types.FindLabel(enum.Labels, text)
 	if index < 0 {
 		fail(pgerrcode.InvalidParameterValue, `"%s" is not an existing enum label`, text)
 	}
 	return index
 }
 
-func (s *statement) insertLabel(enum *schema.Enum, index int, text string) {
+func (s *statement) insertLabel(enum *schema.UserType, index int, text string) {
 	label, gap := types.EnumLabel{Text: text}, int64(rankInterval)
 	switch labels := enum.Labels; {
 	case len(labels) == maxEnumLabels:
@@ -119,17 +69,21 @@ func (s *statement) insertLabel(enum *schema.Enum, index int, text string) {
 
 // alterEnum implements ADD VALUE and RENAME VALUE. Neither changes a stored value.
 func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
-	enum := s.resolveOwnedEnum(alter.TypeName)
+	descriptor := s.resolveOwnedType(alter.TypeName, pg_query.ObjectType_OBJECT_TYPE)
+	enum, isUserType := descriptor.(*schema.UserType)
+	if !isUserType || enum.Domain != nil {
+		fail(pgerrcode.WrongObjectType, "%s is not an enum", descriptor.GetObject().Name)
+	}
 	if s.skipOn(alter.SkipIfNewValExists, []string{pgerrcode.DuplicateObject}, func() {
 		s.requireNewLabel(enum, alter.NewVal)
 	}) {
 		return
 	}
-	s.propagateEnum(updateDescriptor(s, enum, func(e *schema.Enum) {
+	updateDescriptor(s, enum, func(e *schema.UserType) {
 		switch {
 		case alter.OldVal != "":
 			e.Labels[s.resolveLabel(enum, alter.OldVal)].Text = alter.NewVal
-			s.renameLabelInExpressions(s.editor.GetEnumType(enum), alter.OldVal, alter.NewVal)
+			s.renameLabelInExpressions(s.editor.GetDefinedType(enum), alter.OldVal, alter.NewVal)
 		case alter.NewValNeighbor == "" && alter.NewValIsAfter:
 			s.insertLabel(e, len(e.Labels), alter.NewVal)
 		case alter.NewValIsAfter:
@@ -137,32 +91,53 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 		default:
 			s.insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor), alter.NewVal)
 		}
-	}))
+	})
 }
 
-func (s *statement) moveEnum(enum *schema.Enum, namespace schema.OID, name string) {
-	s.requireUnusedTypeName(namespace, name)
-	s.propagateEnum(updateDescriptor(s, enum, func(e *schema.Enum) { e.Namespace, e.Name = namespace, name }))
-}
-
-// dropEnum cascades to views and columns, and so to what depends on those columns.
-func (d *dropper) dropEnum(enum *schema.Enum) {
-	inner, definition := &dropper{d.statement, describeObject(enum), d.cascades}, d.editor.GetEnumType(enum).Enum
-	for users := d.listEnumUsers(definition); len(users) > 0; users = d.listEnumUsers(definition) {
-		user := users[0]
-		if user.Kind == schema.ViewKind {
-			inner.dropDependentRelation(user)
-			continue
+// renameLabelInExpressions rewrites the literals that are cast to enumType. Stored text does not
+// tell the type of any other literal, so one that may be the label prevents the renaming.
+func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newText string) {
+	users := s.listIndirectTypeUsers(enumType)
+	for _, user := range users {
+		for _, view := range s.listDependents(user.GetObject().OID, schema.ViewKind) {
+			users = append(slices.Clip(users), view)
 		}
-		inner.requireCascade(describeObject(user))
-		ordinal := slices.IndexFunc(user.Columns, func(column schema.Column) bool {
-			return hasEnum(column.Type, definition)
-		})
-		rejectIf(ordinal < 0, `DROP TYPE ... CASCADE to an expression of table "%s"`, user.Name)
-		b := d.editTable(user)
-		b.dropColumn(user.Columns[ordinal], true)
-		rejectIf(b.needsRewrite, `DROP TYPE ... CASCADE to the primary key of table "%s"`, user.Name)
-		b.finish()
 	}
-	d.editor.Remove(enum.OID)
+	for _, user := range users {
+		updateDescriptor(s, user, func(t schema.Descriptor) {
+			visitStoredTrees(t, "", func(node *pg_query.Node) (isChanged bool) {
+				for _, cast := range parse.ListNodes[*pg_query.TypeCast](node) {
+					literal := cast.Arg.GetAConst().GetSval()
+					castType, _ := plan.ResolveType(s.resolver, cast.TypeName) // An unknown type depends on nothing.
+					if literal == nil || !castType.DependsOn(enumType.OID) {
+						continue
+					}
+					if castType.Record != nil {
+						rejectIf(strings.Contains(literal.Sval, oldText) || strings.ContainsAny(oldText, `"\`),
+							`renaming the label "%s", which %s may use in a record literal,`, oldText, describeObject(t))
+					} else if castType.IsArray() {
+						literal.Sval, isChanged = replaceArrayElement(literal.Sval, oldText, newText), true
+					} else if literal.Sval == oldText {
+						literal.Sval, isChanged = newText, true
+					}
+				}
+				for _, constant := range parse.ListNodes[*pg_query.A_Const](node) {
+					text := constant.GetSval().GetSval()
+					rejectIf(text == oldText || replaceArrayElement(text, oldText, newText) != text,
+						`renaming the label "%s", which %s may use without a cast,`, oldText, describeObject(t))
+				}
+				return isChanged
+			})
+		})
+	}
+}
+
+// replaceArrayElement returns text unchanged unless it is an array literal with the element oldText.
+func replaceArrayElement(text, oldText, newText string) string {
+	return mapArrayLiteral(text, func(element string) string {
+		if element == oldText {
+			return newText
+		}
+		return element
+	})
 }

@@ -30,6 +30,8 @@ func (s *statement) listGrantTargets(grant *pg_query.GrantStmt) (targets []schem
 	kind, isRelation := relationKinds[grant.Objtype]
 	for _, object := range grant.Objects {
 		switch {
+		case isTypeKind(grant.Objtype):
+			targets = append(targets, s.resolveStandaloneType(object.GetList().Items, grant.Objtype))
 		case !isRelation:
 			targets = append(targets, s.resolveContainer(grant.Objtype, formatArgument(object)))
 		case grant.Targtype == pg_query.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:

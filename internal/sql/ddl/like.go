@@ -20,9 +20,13 @@ const (
 
 // copyDefinition implements LIKE. Like every storage parameter, the locality is not copied.
 func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
-	source := schema.Clone(b.resolveRelation(like.Relation, anyKind))
+	source := schema.Clone(b.resolveColumnOwner(like.Relation))
 	rejectIf(source.OID == b.table.OID, "LIKE on the table being created")
-	b.requirePrivilege(source, schema.Select)
+	if source.Kind == schema.CompositeKind {
+		b.requirePrivilege(source, schema.Usage)
+	} else {
+		b.requirePrivilege(source, schema.Select)
+	}
 	if like.Options&likeComments == 0 {
 		clearComments(source)
 	}
@@ -60,7 +64,7 @@ func clearComments(source *schema.Table) {
 
 func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema.Column {
 	column := appendColumn(b.table, schema.Column{
-		Name: source.Name, Type: source.Type, NotNull: source.NotNull, Collation: source.Collation,
+		Name: source.Name, Type: b.requireTypeUsage(source.Type), NotNull: source.NotNull, Collation: source.Collation,
 	})
 	column.Comment = source.Comment
 	if options&likeGenerated != 0 {

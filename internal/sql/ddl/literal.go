@@ -29,8 +29,7 @@ func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.Stri
 		if holdsRelations(t) {
 			onRelationLiteral(literal, t)
 		}
-		if t.Category() != types.DateTimeCategory &&
-			(!t.IsArray() || t.Element().Category() != types.DateTimeCategory) {
+		if !t.Contains(func(part types.Type) bool { return part.Category() == types.DateTimeCategory }) {
 			return
 		}
 		value := pgerror.Must(types.ParseText(&s.Context.Env, t, literal.Sval))

@@ -171,7 +171,7 @@ var systemColumnNames = []string{"tableoid", "xmin", "cmin", "xmax", "cmax", "ct
 
 // checkColumnName refuses the names that PostgreSQL reserves, so that a dump restores there.
 func checkColumnName(relation *schema.Table, name string) {
-	if relation.Kind != schema.ViewKind && slices.Contains(systemColumnNames, name) {
+	if relation.Kind == schema.TableKind && slices.Contains(systemColumnNames, name) {
 		fail(pgerrcode.DuplicateColumn, `column name "%s" conflicts with a system column name`, name)
 	}
 }

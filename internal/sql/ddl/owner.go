@@ -11,8 +11,8 @@ import (
 )
 
 func (s *statement) alterOwner(alter *pg_query.AlterOwnerStmt) {
-	if alter.ObjectType == pg_query.ObjectType_OBJECT_TYPE {
-		s.changeOwner(s.resolveOwnedEnum(alter.Object.GetList().Items), s.resolveRole(alter.Newowner))
+	if isTypeKind(alter.ObjectType) {
+		s.changeOwner(s.resolveOwnedType(alter.Object.GetList().Items, alter.ObjectType), s.resolveRole(alter.Newowner))
 		return
 	}
 	s.changeOwner(requireOwner(s, s.resolveContainer(alter.ObjectType, formatArgument(alter.Object))),
@@ -29,7 +29,7 @@ func (s *statement) changeOwner(descriptor schema.Descriptor, owner *schema.Role
 		switch d := descriptor.(type) {
 		case *schema.Table:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
-		case *schema.Enum:
+		case *schema.UserType:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
 		case *schema.Namespace:
 			s.requirePrivilege(s.getDatabase(), schema.Create)
@@ -83,7 +83,7 @@ func (s *statement) listLocalObjects() []schema.Descriptor {
 			return false
 		case *schema.Namespace:
 			return d.Database != database
-		case *schema.Enum:
+		case *schema.UserType:
 			return s.editor.GetNamespace(d.Namespace).Database != database
 		case *schema.Table:
 			return s.editor.GetNamespace(d.Namespace).Database != database
@@ -120,13 +120,14 @@ func (s *statement) reassignOwned(reassign *pg_query.ReassignOwnedStmt) {
 func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	roles, d := s.resolveFormerOwners(drop.Roles), &dropper{statement: s, cascades: isCascade(drop.Behavior)}
 	database := s.getDatabase().OID
+	ownedTypes := slices.DeleteFunc(s.editor.ListUserTypes(database),
+		func(u *schema.UserType) bool { return !slices.Contains(roles, u.Owner) })
+	for _, userType := range ownedTypes { // A domain over a dropped row type then needs no CASCADE.
+		s.editor.Remove(userType.OID)
+	}
 	d.dropRelations(slices.DeleteFunc(s.editor.ListTables(database),
 		func(t *schema.Table) bool { return !slices.Contains(roles, t.Owner) })...)
-	for _, enum := range s.editor.ListEnums(database) {
-		if slices.Contains(roles, enum.Owner) {
-			d.dropEnum(enum)
-		}
-	}
+	dropTypes(d, ownedTypes)
 	for _, namespace := range s.editor.ListNamespaces(database) {
 		if slices.Contains(roles, namespace.Owner) {
 			d.dropNamespace(namespace)

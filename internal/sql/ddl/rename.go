@@ -17,9 +17,14 @@ func (s *statement) renameObject(rename *pg_query.RenameStmt) {
 		s.renameDatabase(oldName, newName)
 	case kind == pg_query.ObjectType_OBJECT_SCHEMA:
 		s.renameNamespace(requireOwner(s, pgerror.Must(s.resolver.ResolveNamespace(oldName))), newName)
-	case kind == pg_query.ObjectType_OBJECT_TYPE:
-		enum := s.resolveOwnedEnum(rename.Object.GetList().Items)
-		s.moveEnum(enum, enum.Namespace, newName)
+	case isTypeKind(kind):
+		renamed := s.resolveOwnedType(rename.Object.GetList().Items, kind)
+		s.moveType(renamed, schema.GetTypeNamespace(renamed), newName)
+	case kind == pg_query.ObjectType_OBJECT_ATTRIBUTE:
+		s.renameColumn(requireOwner(s, s.resolveColumnOwner(rename.Relation)), oldName, newName)
+	case kind == pg_query.ObjectType_OBJECT_DOMCONSTRAINT:
+		s.updateDomain(rename.Object.GetList().Items,
+			func(u *schema.UserType) { nameDomainCheck(u, resolveDomainCheck(u, oldName), newName) })
 	case kind == pg_query.ObjectType_OBJECT_ROLE:
 		s.renameRole(oldName, newName)
 	case kind == pg_query.ObjectType_OBJECT_INDEX ||
@@ -42,6 +47,10 @@ func getAlteredType(rename *pg_query.RenameStmt) pg_query.ObjectType {
 		return rename.RelationType
 	case pg_query.ObjectType_OBJECT_TABCONSTRAINT:
 		return pg_query.ObjectType_OBJECT_TABLE
+	case pg_query.ObjectType_OBJECT_ATTRIBUTE:
+		return pg_query.ObjectType_OBJECT_TYPE
+	case pg_query.ObjectType_OBJECT_DOMCONSTRAINT:
+		return pg_query.ObjectType_OBJECT_DOMAIN
 	}
 	return rename.RenameType
 }
@@ -107,6 +116,7 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 	requireUnusedColumnName(relation, newName)
 	checkColumnName(relation, newName)
 	s.renameColumnInViews(relation, oldName, newName)
+	s.renameFieldUses(relation, relation.GetColumn(id), newName)
 	updateDescriptor(s, relation, func(t *schema.Table) {
 		t.GetColumn(id).Name = newName
 		for i, parameter := range t.Parameters {
@@ -136,17 +146,15 @@ func (s *statement) renameNamespace(namespace *schema.Namespace, newName string)
 		s.replaceRelationName(relation, newName, relation.Name)
 	}
 	updateDescriptor(s, namespace, func(n *schema.Namespace) { n.Name = newName })
-	for _, enum := range s.listEnums(namespace.OID) {
-		s.propagateEnum(enum)
-	}
+
 }
 
 // setNamespace implements ALTER ... SET SCHEMA.
 func (s *statement) setNamespace(alter *pg_query.AlterObjectSchemaStmt) {
-	if alter.ObjectType == pg_query.ObjectType_OBJECT_TYPE {
-		enum := s.resolveOwnedEnum(alter.Object.GetList().Items)
-		if namespace := s.resolveCreationNamespace(alter.Newschema); namespace.OID != enum.Namespace {
-			s.moveEnum(enum, namespace.OID, enum.Name)
+	if isTypeKind(alter.ObjectType) {
+		moved := s.resolveOwnedType(alter.Object.GetList().Items, alter.ObjectType)
+		if namespace := s.resolveCreationNamespace(alter.Newschema); namespace.OID != schema.GetTypeNamespace(moved) {
+			s.moveType(moved, namespace.OID, moved.GetObject().Name)
 		}
 		return
 	}

@@ -33,7 +33,7 @@ type statement struct {
 	result   Result
 	// rowWork is set if the edits need a pass over the rows of a table.
 	rowWork *rowWork
-	// runQuery is set by CREATE TABLE AS. It is not called when the edits are repeated on a newer catalog.
+	// runQuery is set by CREATE TABLE AS and ALTER DOMAIN. It is not called when the edits are repeated on a newer catalog.
 	runQuery func()
 	// emptiedTables lists the tables that CREATE TABLE or TRUNCATE has given empty storage.
 	emptiedTables []schema.OID
@@ -59,6 +59,9 @@ func (s *statement) checkCancellation() { pgerror.Raise(context.Cause(s.Context.
 
 func (s *statement) allocateOID() schema.OID {
 	oid := choose(s, s.generateOID)
+	if oid > schema.MaxAllocatedOID {
+		fail(pgerrcode.ProgramLimitExceeded, "the cluster has allocated all %d object identifiers", schema.MaxAllocatedOID)
+	}
 	s.editor.MarkAllocated(oid)
 	return oid
 }

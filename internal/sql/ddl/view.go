@@ -43,7 +43,7 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 		}
 	}
 	view.Columns, view.NextColumnID = nil, 1
-	appendResultColumns(view, query.Columns, create.Aliases)
+	s.appendResultColumns(view, query.Columns, create.Aliases)
 	s.setViewQuery(view, stored)
 	for _, access := range query.Accesses {
 		if access.Table.OID == view.OID {

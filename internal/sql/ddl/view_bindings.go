@@ -25,12 +25,18 @@ func (s *statement) compileBaseQuery(text string, setCallbacks func(*plan.Enviro
 }
 
 func (s *statement) compileBaseTree(query *pg_query.Node, setCallbacks func(*plan.Environment)) error {
-	environment := *s.Environment
-	environment.Catalog, environment.User, environment.Source = s.base, schema.RootRoleOID, ""
-	environment.IsStored = true
-	setCallbacks(&environment)
-	_, err := plan.Compile(&environment, query, nil)
+	environment := s.newStoredEnvironment(s.base)
+	setCallbacks(environment)
+	_, err := plan.Compile(environment, query, nil)
 	return err
+}
+
+// newStoredEnvironment returns an environment in which the stored text of catalog compiles.
+func (s *statement) newStoredEnvironment(catalog *schema.Catalog) *plan.Environment {
+	environment := *s.Environment
+	environment.Catalog, environment.User, environment.Source = catalog, schema.RootRoleOID, ""
+	environment.IsStored = true
+	return &environment
 }
 
 // listAmbiguousRelations returns the relations without an alias that their name alone may not identify.

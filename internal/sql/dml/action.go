@@ -153,13 +153,15 @@ func (r *reference) compileReplacements(scope *plan.Scope) (err error) {
 	}
 	for i, ordinal := range ordinals {
 		column := &r.child.table.Columns[ordinal]
-		var value exec.Expr = exec.NewConstant(column.Type, types.Null)
+		var value exec.Expr
 		switch r.action {
 		case schema.SetDefault:
 			value, err = compileDefault(scope, column)
 		case schema.Cascade:
 			parentType := r.parentIndex.Layout.Table.Columns[r.parentOrdinals[i]].Type
 			value, err = scope.CoerceAssignment(exec.NewColumnRef(parentType, r.newKeySlot+i), column.Type, column.Name)
+		default:
+			value, err = compileNull(scope, column)
 		}
 		if err != nil {
 			return err

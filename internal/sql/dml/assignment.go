@@ -74,7 +74,7 @@ func (w *writer) compileAssignments(
 // continueFrom makes the result of an earlier assignment to the same column the old value.
 func (l *setList) continueFrom(previous *assignment) {
 	t, slot := previous.value.Type(), l.scope.AllocateSlots(1)
-	previous.value = &exec.Temporary{Operation: exec.NewOperation(t, previous.value), Slot: slot}
+	previous.value = &exec.Temporary{Operation: exec.NewOperation(t, plan.DeferDomainCheck(previous.value)), Slot: slot}
 	l.oldValue = &exec.Temporary{Operation: exec.NewOperation(t), Slot: slot}
 }
 
@@ -92,7 +92,8 @@ func (l *setList) compileValue(target *pg_query.ResTarget, column *schema.Column
 	case column.Generated != "" || column.Identity == schema.IdentityAlways:
 		return nil, newGeneratedAlwaysError(`column "%s" can only be updated to DEFAULT`, column)
 	case len(target.Indirection) > 0:
-		return l.compileElement(target.Indirection, node, column)
+		return l.scope.CompilePartAssignment(l.oldValue, target.Indirection, column.Name,
+			func(t types.Type) (exec.Expr, error) { return l.compileSource(node, t, column.Name) })
 	}
 	return l.compileSource(node, column.Type, column.Name)
 }
@@ -109,35 +110,6 @@ func (l *setList) compileSource(node *pg_query.Node, t types.Type, columnName st
 	}
 	return l.scope.CoerceAssignment(field, t, columnName)
 }
-
-// compileElement compiles SET column[subscripts] = node.
-func (l *setList) compileElement(
-	subscripts []*pg_query.Node, node *pg_query.Node, column *schema.Column,
-) (exec.Expr, error) {
-	isSliceOrField := func(n *pg_query.Node) bool { return n.GetAIndices() == nil || n.GetAIndices().IsSlice }
-	if !column.Type.IsArray() || slices.ContainsFunc(subscripts, isSliceOrField) {
-		return nil, pgerror.Unsupported(`assignment to a part of column "%s" other than an array element`, column.Name)
-	}
-	element, err := l.compileSource(node, column.Type.Element(), column.Name)
-	if err != nil {
-		return nil, err
-	}
-	arguments := []exec.Expr{l.oldValue}
-	for _, subscript := range subscripts {
-		value, err := l.scope.CompileAssignment(subscript.GetAIndices().Uidx, types.Int4, column.Name)
-		if err != nil {
-			return nil, err
-		}
-		arguments = append(arguments, value)
-	}
-	return &exec.Call{Operation: exec.NewOperation(column.Type, append(arguments, element)...), Function: setElement}, nil
-}
-
-var setElement = &builtin.Function{Name: "set_element", CalledOnNull: true,
-	Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
-		last := len(arguments) - 1
-		return builtin.SetElement(arguments[0], arguments[1:last], arguments[last])
-	}}
 
 var selectLast = &builtin.Function{Name: "select_last", CalledOnNull: true, Volatility: builtin.Volatile,
 	Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {

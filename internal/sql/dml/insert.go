@@ -80,10 +80,8 @@ func resolveInsertColumns(target *schema.Table, columns []*pg_query.Node, valueC
 		if err != nil {
 			return nil, err
 		}
-		if len(column.GetResTarget().Indirection) > 0 {
-			return nil, pgerror.Unsupported("INSERT into an element or field of a column")
-		}
-		if slices.Contains(ordinals, ordinal) {
+		if first := slices.Index(ordinals, ordinal); first >= 0 &&
+			(column.GetResTarget().Indirection == nil || columns[first].GetResTarget().Indirection == nil) {
 			return nil, pgerror.New(pgerrcode.DuplicateColumn, `column "%s" specified more than once`,
 				target.Columns[ordinal].Name)
 		}
@@ -133,10 +131,14 @@ func (n *insertion) compileRows(scope *plan.Scope, statement *pg_query.InsertStm
 		}
 		values := make([]exec.Expr, len(items))
 		for i, item := range items {
-			if column := &n.table.Columns[ordinals[i]]; item.GetSetToDefault() == nil {
-				if values[i], err = scope.CompileAssignment(item, column.Type, column.Name); err != nil {
-					return err
-				}
+			if item.GetSetToDefault() != nil && listIndirection(statement.Cols, i) == nil {
+				continue
+			}
+			err := n.compileValue(scope, statement.Cols, ordinals, values, i, func(t types.Type) (exec.Expr, error) {
+				return scope.CompileAssignment(item, t, n.table.Columns[ordinals[i]].Name)
+			})
+			if err != nil {
+				return err
 			}
 		}
 		if err := n.addRow(scope, ordinals, values); err != nil {
@@ -147,6 +149,34 @@ func (n *insertion) compileRows(scope *plan.Scope, statement *pg_query.InsertStm
 		n.keepSourceOrder(ordinals)
 	}
 	return nil
+}
+
+// listIndirection returns the subscripts and field names of the target at index. targets may be empty.
+func listIndirection(targets []*pg_query.Node, index int) []*pg_query.Node {
+	if len(targets) == 0 {
+		return nil
+	}
+	return targets[index].GetResTarget().Indirection
+}
+
+// compileValue sets values[index]. If its target is a part of a column, that absorbs the earlier value of the column.
+func (n *insertion) compileValue(
+	scope *plan.Scope, targets []*pg_query.Node, ordinals []int, values []exec.Expr, index int,
+	compileSource func(types.Type) (exec.Expr, error),
+) (err error) {
+	column := &n.table.Columns[ordinals[index]]
+	if listIndirection(targets, index) == nil {
+		values[index], err = compileSource(column.Type)
+		return err
+	}
+	var oldValue exec.Expr = exec.NewConstant(column.Type, types.Null)
+	for earlier := range index {
+		if ordinals[earlier] == ordinals[index] && values[earlier] != nil {
+			oldValue, values[earlier] = plan.DeferDomainCheck(values[earlier]), nil
+		}
+	}
+	values[index], err = scope.CompilePartAssignment(oldValue, listIndirection(targets, index), column.Name, compileSource)
+	return err
 }
 
 // keepSourceOrder evaluates the values at ordinals in that order, and before the other columns, if one is volatile.
@@ -176,8 +206,10 @@ func (n *insertion) compileQuery(scope *plan.Scope, columns []*pg_query.Node, st
 	}
 	values := make([]exec.Expr, len(ordinals))
 	for i, ordinal := range ordinals {
-		column := &n.table.Columns[ordinal]
-		if values[i], err = scope.CoerceAssignment(query.Outputs[i], column.Type, column.Name); err != nil {
+		err := n.compileValue(scope, columns, ordinals, values, i, func(t types.Type) (exec.Expr, error) {
+			return scope.CoerceAssignment(query.Outputs[i], t, n.table.Columns[ordinal].Name)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,11 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	n := newInsertion(w, pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE)
 	valueSlot, values := scope.AllocateSlots(len(ordinals)), make([]exec.Expr, len(ordinals))
 	for i, ordinal := range ordinals {
-		values[i] = exec.NewColumnRef(target.Columns[ordinal].Type, valueSlot+i)
+		column := &target.Columns[ordinal]
+		values[i], err = scope.CoerceAssignment(exec.NewColumnRef(column.Type, valueSlot+i), column.Type, column.Name)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if err := n.addRow(scope, ordinals, values); err != nil {
 		return nil, err

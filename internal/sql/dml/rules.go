@@ -68,14 +68,22 @@ type indexRule struct {
 
 // compileDefault returns NULL for a hidden column, which batch.completeRow fills.
 func compileDefault(scope *plan.Scope, column *schema.Column) (exec.Expr, error) {
-	if column.Default == "" || column.Hidden {
+	text := scope.Environment.Catalog.GetEffectiveDefault(column)
+	if column.Hidden || column.Generated != "" {
 		return exec.NewConstant(column.Type, types.Null), nil
+	} else if text == "" {
+		return compileNull(scope, column)
 	}
-	value, err := scope.NewSibling().CompileStoredValue(column.Default, column.Type, column.Name)
+	value, err := scope.NewSibling().CompileStoredValue(text, column.Type, column.Name)
 	if err != nil || column.Identity == 0 {
 		return value, err
 	}
 	return exec.Rewrite(value, replaceIdentityCall), nil
+}
+
+// compileNull returns NULL as a value of column, whose domain may reject it.
+func compileNull(scope *plan.Scope, column *schema.Column) (exec.Expr, error) {
+	return scope.CoerceAssignment(exec.NewConstant(column.Type, types.Null), column.Type, column.Name)
 }
 
 // replaceIdentityCall returns, if e calls nextval, a call that needs no privilege on the sequence.

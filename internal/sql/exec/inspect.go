@@ -181,7 +181,7 @@ func Format(expression Expr) string {
 	label, arguments := expression.getLabel(), GetArguments(expression)
 	isInfix := len(arguments) > 1 && strings.ContainsAny(label, "+-*/<>=~!@#%^&|?")
 	switch expression.(type) {
-	case *Cast, *Once:
+	case *Cast, *DomainCheck, *Once:
 		return Format(arguments[0]) + label
 	case *And, *Or:
 		isInfix = true

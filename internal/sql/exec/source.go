@@ -11,6 +11,8 @@ type SetCall struct {
 	Function  *builtin.Function
 	Arguments []Expr
 	Slots     SlotSet
+	// Validators is nil, or parallel to Slots.
+	Validators []*Validator
 }
 
 // FunctionScan runs Calls side by side, and pads the shorter sets with NULL.
@@ -79,6 +81,9 @@ func (it *functionIterator) Next() (bool, error) {
 		row := it.s.Slots[call.Slots[0]:][:len(call.Slots)]
 		if generate := it.generators[i]; generate != nil {
 			ok, err := generate(row)
+			for j := 0; j < len(call.Validators) && ok && err == nil; j++ {
+				err = call.Validators[j].checkValue(it.s, row[j])
+			}
 			if err != nil {
 				return false, err
 			}

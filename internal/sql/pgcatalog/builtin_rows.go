@@ -57,7 +57,7 @@ func getStorage(t types.Type) string {
 
 func getAlignment(t types.Type) string {
 	switch {
-	case t.Size() == 8 || t.Is(types.Interval):
+	case t.Size() == 8 || t.Is(types.Interval) || t.Record != nil:
 		return "d"
 	case t.Size() == 4 || t.Size() == -1:
 		return "i"

@@ -151,6 +151,9 @@ func (s snapshot) getComment(oid schema.OID) string {
 			return extension.Comment
 		}
 	}
+	if descriptor := s.Catalog.GetTypeDescriptor(oid); schema.IsStandaloneType(descriptor) {
+		return descriptor.GetObject().Comment
+	}
 	if descriptor := s.Catalog.GetDescriptor(oid); descriptor != nil {
 		return descriptor.GetObject().Comment
 	}

@@ -71,13 +71,17 @@ func addStandardColumns(s *rowSet) {
 	for _, table := range s.listAccessibleTables(schema.TableKind, schema.ViewKind) {
 		for _, column := range listVisibleColumns(table) {
 			added := s.addTableRow(table, "column_name", column.Name, "ordinal_position", column.ID,
-				"is_nullable", formatYesOrNo(!column.NotNull), "udt_catalog", s.session.CurrentDatabase(),
-				"udt_schema", catalogNamespace, "udt_name", s.Catalog.GetTypeName(column.Type), "dtd_identifier",
+				"is_nullable", formatYesOrNo(!column.NotNull), "dtd_identifier",
 				strconv.Itoa(int(column.ID)), "is_updatable", formatYesOrNo(table.Kind == schema.TableKind),
 				"is_generated", chooseValue(column.Generated != "", "ALWAYS", "NEVER"),
 				chooseValue(column.Generated != "", "generation_expression", "column_default"),
 				nullIfEmpty(s.formatExpression(s.labelLiteral(getDefaultExpression(column), column.Type), false)))
-			added.setDataType(column.Type)
+			t := column.Type
+			if t.IsDomain() {
+				s.setTypeName(added, "domain", t).set("is_nullable", formatYesOrNo(!column.NotNull && !s.Catalog.GetDomain(t).NotNull))
+				t = t.Definition.BaseType
+			}
+			s.setTypeName(added, "udt", t).setDataType(t)
 			if sequence := ownedSequences[[2]uint32{table.OID, uint32(column.ID)}]; column.Identity != 0 &&
 				sequence != nil {
 				added.set("is_identity", "YES", "identity_generation",
@@ -96,8 +100,8 @@ var binaryPrecisions = map[types.OID]int{
 func (r row) setDataType(t types.Type) {
 	r.set("data_type", chooseValue(t.IsArray(), "ARRAY", t.Base().String()))
 	switch length, hasLength := t.MaxLength(); {
-	case t.Enum != nil:
-		r.set("data_type", chooseValue(t.IsArray(), "ARRAY", "USER-DEFINED"), "udt_schema", t.Enum.NamespaceName)
+	case t.Definition != nil:
+		r.set("data_type", chooseValue(t.IsArray() && !t.IsDomain(), "ARRAY", "USER-DEFINED"))
 	case hasLength:
 		r.set("character_maximum_length", length, "character_octet_length", 4*length)
 	case t.Is(types.Text) || t.Is(types.Varchar):
@@ -239,7 +243,7 @@ func addCheckConstraints(s *rowSet) {
 	for _, c := range s.listNotNullConstraints() {
 		s.setConstraintName(s.add("check_clause", c.expression), c)
 	}
-	for _, c := range s.listAccessibleConstraints(checkConstraint) {
+	for _, c := range append(s.listAccessibleConstraints(checkConstraint), s.listDomainConstraints()...) {
 		s.setConstraintName(s.add("check_clause", "("+s.formatExpression(c.expression, false)+")"), c)
 	}
 }

@@ -94,7 +94,7 @@ func (s snapshot) lookupType(text string) (types.OID, error) {
 		return 0, pgerror.New(pgerrcode.SyntaxError, `invalid type name "%s"`, text)
 	}
 	t, err := plan.ResolveType(s.Resolver, expression.GetTypeCast().GetTypeName())
-	return t.OID, err
+	return t.GetCatalogOID(), err
 }
 
 func lookupProcedure(name string) (types.OID, error) {

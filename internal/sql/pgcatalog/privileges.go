@@ -31,7 +31,11 @@ func (s snapshot) listACL(descriptor schema.Descriptor) types.Value {
 	if !isDatabase && len(object.Grants) == 0 && object.RevokedFromOwner == 0 {
 		return types.Null
 	}
-	return types.NewArray(mapSlice(s.formatGrants(addOwnerGrant(descriptor), object.Owner), types.NewString))
+	return s.formatACL(descriptor)
+}
+
+func (s snapshot) formatACL(descriptor schema.Descriptor) types.Value {
+	return types.NewArray(mapSlice(s.formatGrants(addOwnerGrant(descriptor), descriptor.GetObject().Owner), types.NewString))
 }
 
 func (s snapshot) formatGrants(grants []schema.Grant, owner schema.OID) []string {
@@ -69,6 +73,7 @@ func init() {
 	})
 	for names, objectType := range map[string]types.Type{
 		"has_table_privilege has_sequence_privilege has_any_column_privilege": types.RegClass,
+		"has_type_privilege":   types.RegType,
 		"has_schema_privilege": types.RegNamespace, "has_database_privilege": types.Oid, "pg_has_role": types.RegRole,
 	} {
 		for _, leading := range []string{"text", "oid", "name, text", "name, oid", "oid, text", "oid, oid"} {
@@ -85,7 +90,7 @@ func (s snapshot) resolveArgument(objectType types.Type, v types.Value) (schema.
 	switch {
 	case v.Kind() == types.IntKind:
 		return getOID(v), nil
-	case objectType.Is(types.RegClass):
+	case objectType.Is(types.RegClass) || objectType.Is(types.RegType):
 		return s.LookupObject(objectType, v.Text())
 	case !objectType.Is(types.Oid):
 		return s.LookupObject(objectType, types.QuoteIdentifier(v.Text()))
@@ -107,11 +112,14 @@ func (s snapshot) checkPrivileges(objectType types.Type, arguments []types.Value
 	}
 	oid, err := s.resolveArgument(objectType, arguments[0])
 	descriptor := s.Catalog.GetDescriptor(oid)
+	if objectType.Is(types.RegType) {
+		descriptor = s.Catalog.GetTypeDescriptor(oid)
+	}
 	if err != nil || descriptor == nil && oid >= schema.FirstUserOID {
 		return types.Null, err
 	}
 	held, grantable := schema.Select|schema.Usage, schema.Privileges(0) // Everyone may read virtual objects.
-	if descriptor != nil {
+	if descriptor != nil && (!objectType.Is(types.RegType) || schema.IsStandaloneType(descriptor)) {
 		held, grantable = s.Catalog.GetPrivileges(role, descriptor)
 	}
 	isHeld := false

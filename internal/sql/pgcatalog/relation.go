@@ -69,6 +69,9 @@ var rowSources = map[string]func(*rowSet){
 	"role_table_grants":   addTablePrivileges,
 	"column_column_usage": addColumnColumnUsage, "constraint_table_usage": addConstraintTableUsage,
 	"view_table_usage": addViewTableUsage,
+
+	"domains": addStandardDomains, "domain_constraints": addDomainConstraints, "column_domain_usage": addColumnDomainUsage,
+	"user_defined_types": addUserDefinedTypes, "attributes": addStandardAttributes,
 }
 
 func init() {

@@ -117,6 +117,11 @@ func (s snapshot) findConstraint(oid schema.OID) (constraint, bool) {
 			return candidate, true
 		}
 	}
+	for _, candidate := range s.listDomainConstraints() {
+		if candidate.OID == oid {
+			return candidate, true
+		}
+	}
 	return constraint{}, false
 }
 

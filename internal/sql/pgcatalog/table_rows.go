@@ -31,7 +31,8 @@ func addClasses(s *rowSet) {
 			"relowner", table.Owner, "relkind", table.Kind, "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
 			"relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID],
-			"reloptions", s.listStorageOptions(table), "relacl", s.listACL(table))
+			"reloptions", s.listStorageOptions(table), "relacl", chooseValue(table.Kind == schema.CompositeKind, types.Null, s.listACL(table)),
+			"reltype", chooseValue(table.Kind == schema.SequenceKind, 0, schema.GetRowTypeOID(table.OID)))
 		if table.Kind == schema.TableKind {
 			class.set("relam", heapMethodOID, "relreplident", "d")
 			class.set("reltuples", types.NewFloat(float64(float32(s.session.EstimateRowCount(table.OID)))))
@@ -67,7 +68,8 @@ func countAttributes(table *schema.Table) int {
 
 func addAttributes(s *rowSet) {
 	addAttribute := func(oid schema.OID, number int, name string, t types.Type) row {
-		return s.add("attrelid", oid, "attnum", number, "attname", name, "atttypid", t.OID, "atttypmod", t.Modifier,
+		return s.add("attrelid", oid, "attnum", number, "attname", name, "atttypid", t.GetCatalogOID(),
+			"atttypmod", getCatalogModifier(t),
 			"attlen", t.Size(), "attndims", chooseValue(t.IsArray(), 1, 0), "attcollation", getCollation(t),
 			"attbyval", isPassedByValue(t), "attalign", getAlignment(t), "attstorage", getStorage(t))
 	}
@@ -150,6 +152,10 @@ func addIndexes(s *rowSet) {
 }
 
 func addConstraints(s *rowSet) {
+	for _, c := range s.listDomainConstraints() {
+		s.add("oid", c.OID, "conname", c.Name, "connamespace", c.table.Namespace, "contype", c.kind, "contypid", c.table.OID,
+			"convalidated", !c.NotValid, "conbin", c.expression, "confupdtype", " ", "confdeltype", " ", "confmatchtype", " ")
+	}
 	for _, c := range s.listConstraints(s.listTables()) {
 		added := s.add("oid", c.OID, "conname", c.Name, "connamespace", c.table.Namespace, "contype", c.kind,
 			"conrelid", c.table.OID, "convalidated", !c.NotValid, "connoinherit", c.kind != checkConstraint,
@@ -188,6 +194,7 @@ func addViewRules(s *rowSet) {
 // addDependencies lists the dependencies on relations, from which pg_dump derives its order.
 func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
+	s.addTypeDependencies()
 	environment := s.newViewEnvironment()
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
@@ -262,14 +269,18 @@ func addDescriptions(s *rowSet) {
 	for _, extension := range s.getDatabase().Extensions {
 		s.addDescription("pg_extension", extension.OID, extension.Comment)
 	}
-	for _, enum := range s.Catalog.ListEnums(s.Database) {
-		s.addDescription("pg_type", enum.OID, enum.Comment)
+	for _, userType := range s.Catalog.ListUserTypes(s.Database) {
+		s.addDescription("pg_type", userType.OID, userType.Comment)
 	}
 	for _, namespace := range s.Catalog.ListNamespaces(s.Database) {
 		s.addDescription("pg_namespace", namespace.OID, namespace.Comment)
 	}
 	for _, table := range s.listTables() {
-		s.addDescription("pg_class", table.OID, table.Comment)
+		if table.Kind == schema.CompositeKind {
+			s.addDescription("pg_type", schema.GetRowTypeOID(table.OID), table.Comment)
+		} else {
+			s.addDescription("pg_class", table.OID, table.Comment)
+		}
 		for _, column := range listVisibleColumns(table) {
 			s.addDescription("pg_class", table.OID, column.Comment, "objsubid", column.ID)
 		}
@@ -277,7 +288,7 @@ func addDescriptions(s *rowSet) {
 			s.addDescription("pg_class", index.OID, index.Comment)
 		}
 	}
-	for _, c := range s.listConstraints(s.listTables()) {
+	for _, c := range append(s.listConstraints(s.listTables()), s.listDomainConstraints()...) {
 		s.addDescription("pg_constraint", c.OID, c.Comment)
 	}
 }

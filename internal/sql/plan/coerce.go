@@ -33,18 +33,18 @@ func ResolveType(resolver *schema.Resolver, name *pg_query.TypeName) (types.Type
 		modifiers = append(modifiers, integer.Ival)
 	}
 	t, err := types.Lookup(getBuiltinName(name.Names), modifiers...)
-	if names := append([]string{""}, listNames(name.Names)...); err != nil && modifiers == nil && len(names) <= 3 {
-		namespaceName, typeName := names[len(names)-2], names[len(names)-1]
-		if enum := resolver.FindEnum(namespaceName, typeName); enum != nil {
-			t, err = resolver.Catalog.GetEnumType(enum), nil
-		} else if array, exists := resolver.FindEnumArray(namespaceName, typeName); exists {
-			t, err = array, nil
-		} else if relation, _ := resolver.ResolveTable("", namespaceName, typeName); relation != nil {
-			err = pgerror.Unsupported(`the row type of %s "%s"`, relation.Kind, relation.Name)
+	if names := append([]string{""}, listNames(name.Names)...); err != nil && len(names) <= 3 {
+		if defined, exists := resolver.FindType(names[len(names)-2], names[len(names)-1]); exists && modifiers == nil {
+			t, err = defined, nil
+		} else if exists {
+			err = pgerror.New(pgerrcode.SyntaxError, `type modifier is not allowed for type "%s"`, getBuiltinName(name.Names))
 		}
 	}
 	if err != nil || len(name.ArrayBounds) == 0 {
 		return t, err
+	}
+	if t.IsDomain() && t.IsArray() {
+		return t, pgerror.Unsupported("an array of a domain over an array")
 	}
 	return types.ArrayOf(t)
 }
@@ -105,18 +105,38 @@ func (c *compiler) evalOnce(expression exec.Expr) exec.Expr {
 
 // newCall calls function on arguments that already have its argument types.
 func (c *compiler) newCall(function *builtin.Function, arguments ...exec.Expr) exec.Expr {
-	return c.finishOperation(&exec.Call{
+	return c.checkResultDomains(function, c.finishOperation(&exec.Call{
 		Operation: exec.NewOperation(function.Result, arguments...), Function: function,
-	})
+	}))
 }
 
 // tryCoerce converts value to target, or returns nil if context allows no such cast. It gives an
-// untyped parameter its type.
+// untyped parameter its type. An assignment checks the domains of target even if value has that type: an outer join,
+// a parameter or COPY can give a domain a value that it excludes.
 func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin.CastContext) exec.Expr {
-	if target.Is(types.Any) || target.Is(types.Record) && value.Type().Is(target) {
+	if context == builtin.Implicit && value.Type().IsExactly(target) && !target.Is(types.Unknown) {
 		return value
 	}
+	converted := c.tryCoerceToBase(value, target.StripDomain(), context)
+	switch {
+	case converted != nil && target.ContainsDomain():
+		return c.checkDomains(converted, target)
+	case converted != nil && converted.Type().Is(target) && context == builtin.Explicit:
+		return c.relabelValue(converted, target)
+	}
+	return converted
+}
+
+// tryCoerceToBase is tryCoerce for a target that is no domain. The result may keep the domain of value.
+func (c *compiler) tryCoerceToBase(value exec.Expr, target types.Type, context builtin.CastContext) exec.Expr {
+	if target.Is(types.Any) || target.Is(types.Record) && value.Type().IsComposite() {
+		return value
+	}
+	if operands, isConstructor := c.rowOperands[value]; isConstructor && target.IsNamedComposite() {
+		return c.coerceRowConstructor(operands, target, context)
+	}
 	if parameter, ok := value.(*exec.Parameter); ok && parameter.Result.Is(types.Unknown) {
+		delete(c.hasProvisionalType, parameter.Index)
 		inferred := &c.statement.ParameterTypes[parameter.Index]
 		if inferred.Is(types.Unknown) {
 			*inferred = target.Base()
@@ -167,7 +187,7 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 
 // checkLiteral rejects malformed input even if it is never evaluated. Object names need a session.
 func (c *compiler) checkLiteral(text string, t types.Type) {
-	if t.IsObjectIdentifier() || t.Element().IsObjectIdentifier() {
+	if t.Contains(types.Type.IsObjectIdentifier) {
 		return
 	}
 	if !t.Is(types.Interval) { // The fields of an interval type decide what its literal means.
@@ -183,14 +203,16 @@ func (c *compiler) coerce(value exec.Expr, target types.Type, context builtin.Ca
 	converted := c.tryCoerce(value, target, context)
 	if converted == nil {
 		pgerror.Raise(pgerror.New(pgerrcode.CannotCoerce, "cannot cast type %s to %s",
-			value.Type().Base(), target.Base()))
+			value.Type().WithoutModifier(), target.WithoutModifier()))
 	}
 	return converted
 }
 
 // coerceOperand converts an argument of a function, to which type modifiers make no difference.
 func (c *compiler) coerceOperand(value exec.Expr, target types.Type) exec.Expr {
-	if value.Type().Is(target) {
+	if target.HasDomain() {
+		return c.coerce(value, target, builtin.Implicit)
+	} else if value.Type().Is(target) {
 		return value
 	}
 	return c.coerce(value, target.Base(), builtin.Implicit)
@@ -269,7 +291,9 @@ func (c *compiler) unifyTypes(construct string, values []exec.Expr) types.Type {
 		!slices.ContainsFunc(valueTypes, func(t types.Type) bool { return !areTypesIdentical(t, first) }) {
 		return first
 	}
-	common.Record = nil
+	if common.Definition == nil {
+		common.Record = nil
+	}
 	for i, value := range values {
 		values[i] = c.coerce(value, common, builtin.Implicit)
 	}
@@ -280,7 +304,7 @@ func areTypesIdentical(a, b types.Type) bool {
 	if a.Record == nil || b.Record == nil || a == b {
 		return a.IsExactly(b) && a.Record == b.Record
 	}
-	return a.Is(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(x, y types.Field) bool {
+	return a.IsExactly(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(x, y types.Field) bool {
 		return areTypesIdentical(x.Type, y.Type)
 	})
 }

@@ -80,7 +80,7 @@ func (c *compiler) getCollation(value exec.Expr) collation {
 
 // mergeCollations returns the collation of the operands of expression.
 func (c *compiler) mergeCollations(expression exec.Expr) collation {
-	if expression.Type().Is(types.Record) {
+	if expression.Type().IsComposite() {
 		return collation{}
 	}
 	return c.mergeOperandCollations(exec.GetArguments(expression))

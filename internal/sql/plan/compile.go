@@ -70,6 +70,8 @@ type Environment struct {
 	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
+	// OnFieldUse, unless nil, is like OnColumnUse. name is nil unless the use has the form (record).name.
+	OnFieldUse func(use FieldUse, name *pg_query.String)
 	// OnRelationUse, unless nil, is called with the location of a ColumnRef or FOR UPDATE OF item that names a
 	// relation, and with that of the relation's RangeVar.
 	OnRelationUse func(referenceLocation, relationLocation int32)
@@ -104,8 +106,10 @@ type VirtualTable struct {
 // compiler is the state that all scopes of one statement share.
 type compiler struct {
 	statement *exec.Statement
-	nesting   nesting
-	meter     memory.Meter
+	// environment is that of the outermost scope.
+	environment *Environment
+	nesting     nesting
+	meter       memory.Meter
 	// ctx is set only during Compile, because a plan outlives the request that compiled it.
 	ctx context.Context
 	// isDayFirst is Environment.IsDayFirst.
@@ -116,8 +120,8 @@ type compiler struct {
 	locksRowsAtFetch bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.
 	hasGroupedMergedQuery, keepsSubqueries bool
-	// namesEnum calls for CheckTypeNamespaces.
-	namesEnum bool
+	// namesUserType calls for CheckTypeNamespaces.
+	namesUserType bool
 	// isParameterUsed is parallel to statement.ParameterTypes.
 	isParameterUsed []bool
 	// references logs the slot of each resolved column. Slots are allocated in increasing order, so
@@ -147,6 +151,12 @@ type compiler struct {
 	literalUses map[exec.Expr]func(types.Type)
 	// isOwnLiteral marks the string literals of the statement's text, as opposed to those of stored definitions.
 	isOwnLiteral map[exec.Expr]bool
+	// validators caches the results of getValidator.
+	validators map[types.OID]*exec.Validator
+	// rowOperands holds the fields of each row constructor before its untyped ones became text. hasProvisionalType marks
+	// the parameters that are text only for that reason.
+	rowOperands        map[exec.Expr][]exec.Expr
+	hasProvisionalType map[int]bool
 	// collations holds the collation of each expression for which it has been derived.
 	collations map[exec.Expr]collation
 }
@@ -214,7 +224,7 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 		scope.compileStatement(statement)
 		scope.finishParameters()
 		scope.statement.ScheduleMutations()
-		if scope.namesEnum {
+		if scope.namesUserType {
 			pgerror.Raise(CheckTypeNamespaces(environment.NewResolver(), statement))
 		}
 		if scope.hasGroupedMergedQuery {
@@ -260,7 +270,7 @@ func (s *Scope) declareParameters(parameterTypes []types.Type) {
 	for _, t := range parameterTypes {
 		if t.OID == 0 {
 			t = types.Unknown
-		} else if t.OID >= schema.FirstUserOID {
+		} else if t.GetCatalogOID() >= schema.FirstUserOID {
 			t = pgerror.Must(s.Environment.Catalog.RefreshType(t))
 		}
 		s.statement.ParameterTypes = append(s.statement.ParameterTypes, t)

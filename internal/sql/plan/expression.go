@@ -75,7 +75,7 @@ func (s *Scope) bindNode(node *pg_query.Node) exec.Expr {
 	case *pg_query.Node_AArrayExpr:
 		return s.bindArray(n.AArrayExpr, types.Type{})
 	case *pg_query.Node_RowExpr:
-		return s.newRecord(s.bindRowFields(n.RowExpr.Args))
+		return s.bindRowConstructor(n.RowExpr)
 	case *pg_query.Node_AIndirection:
 		return s.bindIndirection(n.AIndirection.Arg, n.AIndirection.Indirection)
 	case *pg_query.Node_CollateClause:
@@ -157,6 +157,7 @@ func (s *Scope) bindParameter(reference *pg_query.ParamRef) exec.Expr {
 	}
 	s.declareParameters(make([]types.Type, max(0, index+1-len(s.isParameterUsed))))
 	s.isParameterUsed[index] = true
+	delete(s.hasProvisionalType, index)
 	return &exec.Parameter{Operation: exec.NewOperation(s.statement.ParameterTypes[index]), Index: index}
 }
 

@@ -159,6 +159,7 @@ func (s *Scope) bindStoredRelation(relation *schema.Table, name *pg_query.RangeV
 		names := mapSlice(relation.Columns, func(c schema.Column) string { return c.Name })
 		q.columns = renameColumns(relation.Name, q.columns, names)[:len(names)]
 		bound := s.newSubqueryItem(q, getAlias(name), nil, isNullable)
+		bound.items[0].getRowType = func() types.Type { return s.Environment.Catalog.GetRowType(relation) }
 		lockQuery := bound.items[0].lock
 		bound.items[0].lock = func(policy kv.LockPolicy) {
 			s.RequirePrivilege(relation, "UPDATE")
@@ -246,7 +247,7 @@ func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar)
 
 func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	calls, scan := listRangeCalls(node), &exec.FunctionScan{}
-	var columns []column
+	var columns, results []column
 	dependencies := s.trackDependencies(func() {
 		for _, call := range calls {
 			kind, _ := builtin.GetKind(getBuiltinName(call.Funcname))
@@ -256,11 +257,16 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 			function, arguments := s.resolveCall(call)
 			s.applyColumnDefinitions(function, node.Coldeflist)
 			setCall, callColumns := s.newSetCall(function, arguments)
-			scan.Calls, columns = append(scan.Calls, setCall), append(columns, callColumns...)
+			scan.Calls, results = append(scan.Calls, setCall), append(results, callColumns...)
+			if len(callColumns) == 1 && callColumns[0].value.Type().IsNamedComposite() && node.Coldeflist == nil {
+				callColumns = s.expandRecord(callColumns[0].value)
+			}
+			columns = append(columns, callColumns...)
 		}
 	})
 	name := getLastName(calls[0].Funcname)
-	if len(columns) == 1 && columns[0].name == getBuiltinName(calls[0].Funcname) {
+	isScalar := len(columns) == 1 && columns[0].field.ID == 0
+	if isScalar && columns[0].name == getBuiltinName(calls[0].Funcname) {
 		columns[0].name = cmp.Or(node.Alias.GetAliasname(), name)
 	}
 	scan.OrdinalitySlot = s.allocateSlots(1)
@@ -269,9 +275,13 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 			name: "ordinality", value: newNamedRef(types.Int8, scan.OrdinalitySlot, "ordinality"),
 		})
 	}
-	graph := newGraph(fixedSource{scan, computedRowCount}, exec.CollectSlots(listValues(columns)...), dependencies)
-	bound := s.newItem(graph, name, node.Alias, columns)
-	bound.items[0].isScalar = len(columns) == 1 && node.Coldeflist == nil
+	slots := exec.CollectSlots(listValues(slices.Concat(results, columns))...)
+	bound := s.newItem(newGraph(fixedSource{scan, computedRowCount}, slots, dependencies), name, node.Alias, columns)
+	if item := bound.items[0]; len(results) == 1 && node.Coldeflist == nil && !node.Ordinality {
+		if item.isScalar = isScalar; !isScalar {
+			item.getRowType = results[0].value.Type
+		}
+	}
 	return bound
 }
 

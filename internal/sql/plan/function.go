@@ -238,7 +238,11 @@ func (c *compiler) newSetCall(function *builtin.Function, arguments []exec.Expr)
 	for _, result := range columns {
 		c.setImplicitCollation(result.value, derived.name)
 	}
-	return &exec.SetCall{Function: function, Arguments: arguments, Slots: slots}, columns
+	call := &exec.SetCall{Function: function, Arguments: arguments, Slots: slots}
+	if function.NeedsDomainCheck {
+		call.Validators = mapSlice(fields, func(field types.Field) *exec.Validator { return c.getValidator(field.Type) })
+	}
+	return call, columns
 }
 
 func (c *compiler) newFunctionScan(calls []*exec.SetCall) (scan *exec.FunctionScan, outerSlots exec.SlotSet) {

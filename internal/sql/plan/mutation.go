@@ -60,7 +60,7 @@ func NewScope(environment *Environment) *Scope {
 	return &Scope{Environment: environment, compiler: &compiler{
 		statement: &exec.Statement{}, isDayFirst: environment.IsDayFirst, virtualLocals: map[string]int{},
 		statistics: cmp.Or(environment.Statistics, &Statistics{}), rowEstimates: map[estimateKey]float64{},
-		isSlotUsed: map[int]bool{}, cachedConstants: map[exec.Expr]exec.Expr{},
+		isSlotUsed: map[int]bool{}, cachedConstants: map[exec.Expr]exec.Expr{}, environment: environment,
 	}}
 }
 
@@ -151,7 +151,7 @@ func (s *Scope) CoerceAssignment(value exec.Expr, t types.Type, columnName strin
 		converted := s.tryCoerce(value, t, builtin.Assignment)
 		if converted == nil {
 			err := pgerror.New(pgerrcode.DatatypeMismatch, `column "%s" is of type %s but expression is of type %s`,
-				columnName, t.Base(), value.Type().Base())
+				columnName, t.WithoutModifier(), value.Type().WithoutModifier())
 			err.Hint = "You will need to rewrite or cast the expression."
 			pgerror.Raise(err)
 		}

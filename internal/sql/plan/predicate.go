@@ -63,7 +63,7 @@ func listCallComparisons(call *exec.Call) []comparison {
 			{subject: arguments[1], operator: commutedOperators[function.Name], operand: arguments[0]},
 		}
 		return slices.Concat(terms, terms[0].listDateBounds(), terms[1].listDateBounds())
-	case (function == isNullFunction || function == isNotNullFunction) && !arguments[0].Type().Is(types.Record):
+	case (function == isNullFunction || function == isNotNullFunction) && !arguments[0].Type().IsComposite():
 		return []comparison{{subject: arguments[0], operator: function.Name, operand: newUntypedNull()}}
 	case function == notFunction:
 		return []comparison{{subject: arguments[0], operator: "=", operand: exec.NewConstant(types.Bool, types.False)}}

@@ -56,6 +56,8 @@ type column struct {
 	// tableOID and number identify the table column that the value is, or are 0.
 	tableOID uint32
 	number   int16
+	// field is set if the value comes from the expansion of a named composite type.
+	field FieldUse
 	// wholeRow is the FROM item whose whole row the value is, or nil.
 	wholeRow *rangeItem
 }
@@ -75,6 +77,8 @@ type rangeItem struct {
 	needsQualifier bool
 	// fieldNames are the column names of a table or view, which its whole row keeps under column aliases.
 	fieldNames []string
+	// getRowType is nil if the whole row is an anonymous record.
+	getRowType func() types.Type
 	// isScalar marks a function with one column, whose whole row is that column.
 	isScalar bool
 	// presence is set on the nullable side of an outer join. It is NULL only if the row is absent.
@@ -108,6 +112,7 @@ func newNamedRef(t types.Type, slot int, name string) *exec.ColumnRef {
 
 func (s *Scope) newTableItem(relation *schema.Table, alias string, firstSlot int) *rangeItem {
 	item := &rangeItem{alias: alias, tableOID: relation.OID}
+	item.getRowType = func() types.Type { return s.Environment.Catalog.GetRowType(relation) }
 	if namespace := s.Environment.Catalog.GetNamespace(relation.Namespace); namespace != nil && alias == relation.Name {
 		item.namespace = namespace.Name
 	}
@@ -145,6 +150,7 @@ func (s *Scope) useColumns(columns ...column) []column {
 			s.references, s.liveReferences = append(s.references, slot), append(s.liveReferences, slot)
 			s.isSlotUsed[slot] = true
 		})
+		s.reportFieldUse(used.field, nil)
 		if s.Environment.OnColumnUse != nil && s.viewDepth == 0 {
 			s.Environment.OnColumnUse(used.tableOID, used.number)
 		}
@@ -254,8 +260,9 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 			s.raiseAt(noLocation, pgerrcode.StatementTooComplex,
 				`the expression before ".*" has more than %d operations`, maxExpandedNodes)
 		}
-		for i, field := range s.listFields(record) {
-			columns = append(columns, column{name: field.Name, value: s.selectField(record, i)})
+		columns = s.expandRecord(record)
+		for _, expanded := range columns {
+			s.reportFieldUse(expanded.field, nil)
 		}
 		return columns, true
 	}

@@ -26,6 +26,6 @@ func CheckTypeNamespaces(resolver *schema.Resolver, tree *pg_query.Node) error {
 
 func (s *Scope) resolveTypeName(name *pg_query.TypeName) (types.Type, error) {
 	t, err := ResolveType(s.Environment.NewResolver(), name)
-	s.namesEnum = s.namesEnum || t.Enum != nil
+	s.namesUserType = s.namesUserType || t.Definition != nil
 	return t, err
 }

@@ -12,7 +12,13 @@ func (s *Scope) bindWholeRow(item *rangeItem) column {
 		return s.useColumns(item.columns...)[0]
 	}
 	fields := renameColumns(item.alias, s.useColumns(item.columns...), item.fieldNames)
-	return column{name: item.alias, value: s.nullifyIfAbsent(item, s.newRecord(fields)), wholeRow: item}
+	var record exec.Expr
+	if item.getRowType != nil {
+		record = s.newTypedRecord(item.getRowType(), listValues(fields))
+	} else {
+		record = s.newRecord(fields)
+	}
+	return column{name: item.alias, value: s.nullifyIfAbsent(item, record), wholeRow: item}
 }
 
 // nullifyIfAbsent returns value, or NULL where an outer join found no row of item.
@@ -22,6 +28,9 @@ func (s *Scope) nullifyIfAbsent(item *rangeItem, value exec.Expr) exec.Expr {
 	}
 	s.useColumns(column{value: item.presence})
 	isAbsent := s.newCall(isNullFunction, item.presence)
+	if item.presence.Type().IsComposite() { // IS NULL also holds for a record of NULLs.
+		isAbsent = s.newCall(notFunction, s.newCall(isDistinctFunction, item.presence, newUntypedNull(), newUntypedNull()))
+	}
 	null := exec.NewConstant(value.Type(), types.Null)
 	return &exec.Case{Operation: exec.NewOperation(value.Type(), isAbsent, null, value)}
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -22,8 +23,8 @@ type Catalog struct {
 	// names maps the name of an index to its table.
 	names       map[qualifiedName]Descriptor
 	indexTables map[OID]*Table
-	// enumsByType has each enum under its own OID and under that of its array type.
-	enumsByType map[OID]*Enum
+	// userTypes has each enum and domain under its own OID and under that of its array type.
+	userTypes map[OID]*UserType
 	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
 	unrepairedTables map[uint32]*Table
 	// outdatedIndexes has each index for which IsOutdated holds, by StorageID.
@@ -44,7 +45,7 @@ const (
 
 func newCatalog() *Catalog {
 	return &Catalog{nextOID: FirstUserOID, descriptors: map[OID]Descriptor{}, rows: map[OID]string{},
-		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, enumsByType: map[OID]*Enum{},
+		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, userTypes: map[OID]*UserType{},
 		unrepairedTables: map[uint32]*Table{}, outdatedIndexes: map[uint32]*Index{}}
 }
 
@@ -76,7 +77,7 @@ func listNames(descriptor Descriptor) []qualifiedName {
 		return []qualifiedName{{databaseScope, d.Name}}
 	case *Namespace:
 		return []qualifiedName{{d.Database, d.Name}}
-	case *Enum:
+	case *UserType:
 		return []qualifiedName{getTypeKey(d.Namespace, d.Name)}
 	case *Table:
 		names := []qualifiedName{{d.Namespace, d.Name}}
@@ -95,8 +96,8 @@ func (c *Catalog) add(descriptor Descriptor) {
 	for _, name := range listNames(descriptor) {
 		c.names[name] = descriptor
 	}
-	if enum, ok := descriptor.(*Enum); ok {
-		c.enumsByType[enum.OID], c.enumsByType[enum.ArrayOID] = enum, enum
+	if u, ok := descriptor.(*UserType); ok {
+		c.userTypes[u.OID], c.userTypes[cmp.Or(u.ArrayOID, u.OID)] = u, u
 	}
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
@@ -121,9 +122,9 @@ func (c *Catalog) remove(oid OID) {
 	for _, name := range listNames(descriptor) {
 		delete(c.names, name)
 	}
-	if enum, ok := descriptor.(*Enum); ok {
-		delete(c.enumsByType, enum.OID)
-		delete(c.enumsByType, enum.ArrayOID)
+	if u, ok := descriptor.(*UserType); ok {
+		delete(c.userTypes, u.OID)
+		delete(c.userTypes, u.ArrayOID)
 	}
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
@@ -221,6 +222,11 @@ func (c *Catalog) CountDescriptors() int { return len(c.descriptors) }
 
 // ListDescriptors returns all descriptors, ordered by OID.
 func (c *Catalog) ListDescriptors() []Descriptor { return listDescriptors[Descriptor](c, nil) }
+
+// FilterDescriptors returns the descriptors that match, ordered by OID.
+func (c *Catalog) FilterDescriptors(matches func(Descriptor) bool) []Descriptor {
+	return listDescriptors(c, matches)
+}
 
 // ListDatabases returns all databases, ordered by OID.
 func (c *Catalog) ListDatabases() []*Database { return listDescriptors[*Database](c, nil) }

@@ -26,7 +26,7 @@ func (c *Catalog) Edit() *Editor {
 	next := &Catalog{Version: NewRandomID(), nextOID: c.nextOID, regions: c.regions, recoveryID: c.recoveryID,
 		descriptors: maps.Clone(c.descriptors),
 		names:       maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
-		enumsByType: maps.Clone(c.enumsByType), unrepairedTables: maps.Clone(c.unrepairedTables),
+		userTypes: maps.Clone(c.userTypes), unrepairedTables: maps.Clone(c.unrepairedTables),
 		outdatedIndexes: maps.Clone(c.outdatedIndexes)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}
 }

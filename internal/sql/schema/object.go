@@ -38,7 +38,7 @@ type Object struct {
 	RevokedFromOwner Privileges `json:",omitempty"`
 }
 
-// Descriptor is a *Database, *Namespace, *Table, *Enum or *Role.
+// Descriptor is a *Database, *Namespace, *Table, *UserType or *Role.
 type Descriptor interface{ GetObject() *Object }
 
 // GetObject implements Descriptor.

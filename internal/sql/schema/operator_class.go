@@ -30,6 +30,7 @@ var OperatorClasses = []OperatorClass{
 	{10032, 1991, "oidvector_ops", "oidvector", true}, {10038, 1996, "time_ops", "time", true},
 	{10044, 1994, "varchar_ops", "text", false}, {10065, 2968, "uuid_ops", "uuid", true},
 	{10069, 3522, "enum_ops", "anyenum", true}, {10088, 4033, "jsonb_ops", "jsonb", true},
+	{10034, 2994, "record_ops", "record", true},
 }
 
 // FindOperatorClass returns the class name. Its OID is 0 if there is none.
@@ -46,6 +47,8 @@ func GetDefaultOperatorClass(t types.Type) OperatorClass {
 	switch {
 	case t.Category() == types.EnumCategory:
 		name = "enum"
+	case t.IsComposite():
+		name = "record"
 	case t.IsArray() && t.OID != types.OidVectorOID:
 		name = "array"
 	case t.IsObjectIdentifier():

@@ -71,7 +71,7 @@ func GetNoun(descriptor Descriptor) string {
 		return "database"
 	case *Namespace:
 		return "schema"
-	case *Enum:
+	case *UserType:
 		return "type"
 	case *Table:
 		return d.Kind.String()
@@ -81,6 +81,9 @@ func GetNoun(descriptor Descriptor) string {
 
 // GetAllPrivileges returns the privileges that apply to descriptor.
 func GetAllPrivileges(descriptor Descriptor) Privileges {
+	if IsStandaloneType(descriptor) {
+		return Usage
+	}
 	switch d := descriptor.(type) {
 	case *Database:
 		return Create | Temporary | Connect

@@ -83,11 +83,14 @@ func (r *Resolver) ResolveRelation(databaseName, namespaceName, name string) (*T
 	return nil, nil, pgerror.New(pgerrcode.UndefinedTable, `relation "%s" does not exist`, name)
 }
 
-// ResolveTable is ResolveRelation for a table, view or sequence. The name of an index is 42809.
+// ResolveTable is ResolveRelation for a table, view or sequence. The name of an index or a composite type is 42809.
 func (r *Resolver) ResolveTable(databaseName, namespaceName, name string) (*Table, error) {
 	table, index, err := r.ResolveRelation(databaseName, namespaceName, name)
 	if index != nil {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `"%s" is an index`, name)
+	}
+	if table != nil && table.Kind == CompositeKind {
+		return nil, pgerror.New(pgerrcode.WrongObjectType, `"%s" is a composite type`, name)
 	}
 	return table, err
 }

@@ -50,7 +50,7 @@ type document struct {
 	Database   *Database  `json:",omitempty"`
 	Namespace  *Namespace `json:",omitempty"`
 	Table      *Table     `json:",omitempty"`
-	Enum       *Enum      `json:",omitempty"`
+	UserType   *UserType  `json:"Enum,omitempty"`
 	Role       *Role      `json:",omitempty"`
 }
 
@@ -65,7 +65,7 @@ func (c *Catalog) setHeader(header document) {
 func newDocument(d Descriptor) document {
 	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d),
 		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d),
-		Enum: castDescriptor[*Enum](d)}
+		UserType: castDescriptor[*UserType](d)}
 }
 
 func (d document) getDescriptor() Descriptor {
@@ -76,8 +76,8 @@ func (d document) getDescriptor() Descriptor {
 		return d.Namespace
 	case d.Table != nil:
 		return d.Table
-	case d.Enum != nil:
-		return d.Enum
+	case d.UserType != nil:
+		return d.UserType
 	case d.Role != nil:
 		return d.Role
 	}

@@ -15,6 +15,8 @@ const (
 	TableKind    Kind = 'r'
 	ViewKind     Kind = 'v'
 	SequenceKind Kind = 'S'
+	// CompositeKind is a composite type, which has only columns.
+	CompositeKind Kind = 'c'
 )
 
 // String returns the noun that messages use.
@@ -24,6 +26,8 @@ func (k Kind) String() string {
 		return "view"
 	case SequenceKind:
 		return "sequence"
+	case CompositeKind:
+		return "type"
 	}
 	return "table"
 }

@@ -165,8 +165,8 @@ func (e *Editor) listAffected(changed []OID) []OID {
 			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
 		}
 		// Plans do not record the types that they name, so every transaction of the database counts as a user.
-		if enum := castDescriptor[*Enum](e.base.descriptors[oid]); enum != nil {
-			affected = append(affected, e.base.GetNamespace(enum.Namespace).Database)
+		if original := e.base.descriptors[oid]; IsStandaloneType(original) {
+			affected = append(affected, e.base.GetNamespace(GetTypeNamespace(original)).Database)
 		}
 	}
 	slices.Sort(affected)

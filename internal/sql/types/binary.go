@@ -18,8 +18,8 @@ const (
 func AppendBinary(buffer []byte, t Type, v Value) []byte {
 	switch v.kind {
 	case IntKind:
-		if t.Enum != nil {
-			return t.Enum.appendLabel(buffer, v)
+		if t.Definition != nil && t.IsEnum() {
+			return appendLabel(buffer, t, v)
 		}
 		if t.OID == Int4OID && v.first != int64(int32(v.first)) || t.OID == Int2OID && v.first != int64(int16(v.first)) {
 			// A column has such a value if a recovery of the global group has lost its widening (S21).
@@ -39,12 +39,13 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 		d := v.Interval()
 		return appendInt32s(binary.BigEndian.AppendUint64(buffer, uint64(d.Microseconds)), d.Days, d.Months)
 	case ArrayKind:
-		return appendArrayBinary(buffer, t.Element(), v.Array())
+		return appendArrayBinary(buffer, t.Element(), v.Array(), AppendBinary)
 	case RecordKind:
 		record, start := v.Record(), len(buffer)
 		buffer = appendInt32s(buffer, int32(len(record.Fields)))
 		for i, field := range record.Fields {
-			buffer = appendSizedBinary(appendInt32s(buffer, int32(field.Type.OID)), field.Type, record.Values[i])
+			buffer = appendInt32s(buffer, int32(field.Type.GetCatalogOID()))
+			buffer = appendSizedBinary(buffer, field.Type, record.Values[i], AppendBinary)
 			RaiseIfTooLarge(len(buffer) - start)
 		}
 		return buffer
@@ -77,13 +78,19 @@ func appendInt32s(buffer []byte, values ...int32) []byte {
 	return buffer
 }
 
-func appendSizedBinary(buffer []byte, t Type, v Value) []byte {
+// encodeFunc and decodeFunc implement either the binary format or the stored one.
+type (
+	encodeFunc func(buffer []byte, t Type, v Value) []byte
+	decodeFunc func(t Type, data []byte) (Value, error)
+)
+
+func appendSizedBinary(buffer []byte, t Type, v Value, encode encodeFunc) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, nullLength)
 	if v.IsNull() {
 		return buffer
 	}
 	start := len(buffer)
-	buffer = AppendBinary(buffer, t, v)
+	buffer = encode(buffer, t, v)
 	binary.BigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
 	return buffer
 }
@@ -100,20 +107,20 @@ func cutSizedBinary(data []byte) (payload, rest []byte, ok bool) {
 	return data[:length], data[length:], true
 }
 
-func appendArrayBinary(buffer []byte, element Type, array *Array) []byte {
+func appendArrayBinary(buffer []byte, element Type, array *Array, encode encodeFunc) []byte {
 	var hasNull int32
 	for _, v := range array.Elements {
 		if v.IsNull() {
 			hasNull = 1
 		}
 	}
-	buffer = appendInt32s(buffer, int32(len(array.Dimensions)), hasNull, int32(element.OID))
+	buffer = appendInt32s(buffer, int32(len(array.Dimensions)), hasNull, int32(element.GetCatalogOID()))
 	for _, dimension := range array.Dimensions {
 		buffer = appendInt32s(buffer, dimension.Length, dimension.LowerBound)
 	}
 	start := len(buffer)
 	for _, v := range array.Elements {
-		buffer = appendSizedBinary(buffer, element, v)
+		buffer = appendSizedBinary(buffer, element, v, encode)
 		RaiseIfTooLarge(len(buffer) - start)
 	}
 	return buffer
@@ -153,7 +160,9 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 		return NewInterval(Duration{Microseconds: int64(binary.BigEndian.Uint64(data)), Days: readInt32(data[8:]),
 			Months: readInt32(data[12:])}), nil
 	case ArrayKind:
-		return parseArrayBinary(t, data)
+		return parseArrayBinary(t, data, parseBaseBinary)
+	case RecordKind:
+		return parseRecordBinary(t, data)
 	}
 	switch t.OID {
 	case ByteaOID:
@@ -198,13 +207,13 @@ func parseIntKindBinary(t Type, data []byte) (Value, error) {
 	return v, nil
 }
 
-func parseArrayBinary(t Type, data []byte) (Value, error) {
+func parseArrayBinary(t Type, data []byte, decode decodeFunc) (Value, error) {
 	const headerSize, dimensionSize = 12, 8
 	if len(data) < headerSize || int(binary.BigEndian.Uint32(data)) > (len(data)-headerSize)/dimensionSize {
 		return Null, newBinaryFormatError(t)
 	}
 	element := t.Element()
-	if oid := binary.BigEndian.Uint32(data[8:]); oid != element.OID {
+	if oid := binary.BigEndian.Uint32(data[8:]); !acceptsBinaryOID(element, oid) {
 		return Null, pgerror.New(pgerrcode.DatatypeMismatch,
 			"binary data has array element type %d instead of expected %d", oid, element.OID)
 	}
@@ -228,7 +237,7 @@ func parseArrayBinary(t Type, data []byte) (Value, error) {
 		}
 		data = rest
 		if payload != nil {
-			if elements[i], err = parseBaseBinary(element, payload); err != nil {
+			if elements[i], err = decode(element, payload); err != nil {
 				return Null, err
 			}
 		}

@@ -102,17 +102,18 @@ type Category byte
 
 // The categories in use.
 const (
-	ArrayCategory    Category = 'A'
-	BooleanCategory  Category = 'B'
-	DateTimeCategory Category = 'D'
-	EnumCategory     Category = 'E'
-	NumericCategory  Category = 'N'
-	PseudoCategory   Category = 'P'
-	StringCategory   Category = 'S'
-	TimespanCategory Category = 'T'
-	UserCategory     Category = 'U'
-	UnknownCategory  Category = 'X'
-	InternalCategory Category = 'Z'
+	ArrayCategory     Category = 'A'
+	BooleanCategory   Category = 'B'
+	CompositeCategory Category = 'C'
+	DateTimeCategory  Category = 'D'
+	EnumCategory      Category = 'E'
+	NumericCategory   Category = 'N'
+	PseudoCategory    Category = 'P'
+	StringCategory    Category = 'S'
+	TimespanCategory  Category = 'T'
+	UserCategory      Category = 'U'
+	UnknownCategory   Category = 'X'
+	InternalCategory  Category = 'Z'
 )
 
 // Info is the part of a pg_type row that the engine uses. It is immutable.
@@ -213,11 +214,11 @@ func (t Type) Info() *Info {
 	if t.OID < OID(len(infoByOID)) && infoByOID[t.OID] != nil {
 		return infoByOID[t.OID]
 	}
-	if t.Enum == nil {
+	if t.Definition == nil {
 		return &missingInfo
 	}
-	if t.OID == t.Enum.OID {
-		return &t.Enum.scalarInfo
+	if t.OID == t.Definition.scalarInfo.OID {
+		return &t.Definition.scalarInfo
 	}
-	return &t.Enum.arrayInfo
+	return &t.Definition.arrayInfo
 }

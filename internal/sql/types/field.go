@@ -28,7 +28,7 @@ func (t Type) EscrowRange() (scale int, minimum, maximum int64, ok bool) {
 // AppendField appends v, which has been cast to t, as column of row. NULL appends nothing.
 //
 // Values of IntKind, and finite numerics with an EscrowRange, are integer fields. Strings and jsonb
-// are their text. Everything else is in PostgreSQL's binary format.
+// are their text. Everything else is the output of appendStoredBytes.
 func AppendField(row kv.Row, column kv.ColumnID, t Type, v Value) kv.Row {
 	switch v.kind {
 	case NullKind:
@@ -49,14 +49,14 @@ func AppendField(row kv.Row, column kv.ColumnID, t Type, v Value) kv.Row {
 	}
 	// The payload is built in the row's spare capacity, beyond the longest field header.
 	payloadStart := len(row) + 2*binary.MaxVarintLen32
-	staged := AppendBinary(slices.Grow(row, payloadStart-len(row))[:payloadStart], t.getStoredType(), v)
+	staged := appendStoredBytes(slices.Grow(row, payloadStart-len(row))[:payloadStart], t, v)
 	return kv.Row(staged[:len(row)]).AppendBytes(column, staged[payloadStart:])
 }
 
 // DecodeField decodes the current field of fields. The value may alias the row.
 func DecodeField(fields *kv.FieldReader, t Type) (Value, error) {
 	if fields.IsBytes {
-		return decodeStoredBytes(fields.Bytes, t)
+		return decodeStoredBytes(t, fields.Bytes)
 	}
 	if _, scale, ok := t.NumericPrecision(); ok {
 		return NewNumeric(fields.Int, scale), nil
@@ -67,19 +67,45 @@ func DecodeField(fields *kv.FieldReader, t Type) (Value, error) {
 	return NewInt(fields.Int), nil
 }
 
-func decodeStoredBytes(data []byte, t Type) (Value, error) {
-	if kind := t.Info().Kind; kind >= StringKind && kind <= JSONBKind {
-		return newStringOfKind(kind, aliasString(data)), nil
+// getStoredType returns the type whose binary format stores the values of t: ranks, not labels.
+func (t Type) getStoredType() Type {
+	switch t = t.StripDomain(); {
+	case t.Definition == nil:
+		return t
+	case t.IsEnum():
+		return Int8
 	}
-	return parseBaseBinary(t.getStoredType(), data)
+	return Int8Array
+}
+
+// appendStoredBytes appends v, which is not NULL, as text, as a stored record or in PostgreSQL's binary format.
+func appendStoredBytes(buffer []byte, t Type, v Value) []byte {
+	switch {
+	case v.kind >= StringKind && v.kind <= JSONBKind:
+		return append(buffer, v.Text()...)
+	case t.Definition == nil || t.Record == nil:
+		return AppendBinary(buffer, t.getStoredType(), v)
+	case v.kind == ArrayKind:
+		return appendArrayBinary(buffer, t.Element(), v.Array(), appendStoredBytes)
+	}
+	return appendStoredRecord(buffer, t, v.Record())
+}
+
+func decodeStoredBytes(t Type, data []byte) (Value, error) {
+	switch kind := t.Info().Kind; {
+	case kind >= StringKind && kind <= JSONBKind:
+		return newStringOfKind(kind, aliasString(data)), nil
+	case t.Definition == nil || t.Record == nil:
+		return parseBaseBinary(t.getStoredType(), data)
+	case kind == ArrayKind:
+		return parseArrayBinary(t, data, decodeStoredBytes)
+	}
+	return decodeStoredRecord(data, t)
 }
 
 // AppendValue appends v, NULL included, in a lossless self-delimiting form for another node.
 func AppendValue(buffer []byte, t Type, v Value) []byte {
-	if v.kind >= StringKind && v.kind <= JSONBKind {
-		t = Bytea
-	}
-	return appendSizedBinary(buffer, t.getStoredType(), v)
+	return appendSizedBinary(buffer, t, v, appendStoredBytes)
 }
 
 // DecodeValue decodes the output of AppendValue. The value may alias data.
@@ -89,7 +115,7 @@ func DecodeValue(data []byte, t Type) (v Value, rest []byte, err error) {
 		return Null, nil, newCorruptionError("value")
 	}
 	if payload != nil {
-		v, err = decodeStoredBytes(payload, t)
+		v, err = decodeStoredBytes(t, payload)
 	}
 	return v, rest, err
 }

@@ -67,7 +67,7 @@ func AppendSortKey(buffer []byte, v Value, order KeyOrder) []byte {
 
 // HasOrderedKeys reports whether the stored keys of t sort as Compare does. PostgreSQL sorts the jsonb
 // document [] before all others, but the stored format has it among the arrays.
-func (t Type) HasOrderedKeys() bool { return t.OID != JSONBOID && t.Element().OID != JSONBOID }
+func (t Type) HasOrderedKeys() bool { return !t.Contains(JSONB.Is) }
 
 func isEmptyJSONArray(v Value) bool { return v.kind == JSONBKind && v.Text() == "[]" }
 
@@ -315,6 +315,8 @@ func decodeAscendingKey(encoded []byte, t Type) (Value, error) {
 		return v, err
 	case tag == tagList && kind == ArrayKind:
 		return decodeArrayKey(payload, t.Element())
+	case tag == tagList && t.IsNamedComposite():
+		return decodeRecordKey(payload, t.Record.Fields)
 	case tag == tagList && kind == JSONBKind:
 		node, _, err := decodeJSONKey(encoded)
 		if err != nil {

@@ -39,7 +39,8 @@ func applyLength(t Type, v Value, length int, isExplicit bool) (Value, error) {
 	if len(text) > length {
 		end := GetCharacterOffset(text, length)
 		if !isExplicit && trimPadding(text[end:]) != "" {
-			return Null, pgerror.New(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s", t)
+			return Null, pgerror.New(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s",
+				t.StripDomain())
 		}
 		text = text[:end]
 	}

@@ -64,7 +64,7 @@ func ParseText(env *Env, t Type, text string) (Value, error) {
 }
 
 func parseBaseText(env *Env, t Type, text string) (Value, error) {
-	switch t.OID {
+	switch t = t.StripDomain(); t.OID {
 	case TextOID, VarcharOID, UnknownOID, NodeTreeOID, ACLItemOID:
 		return NewString(text), nil
 	case Int2OID, Int4OID, Int8OID:
@@ -109,9 +109,11 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 	switch t.Info().Kind {
 	case ArrayKind:
 		return parseArray(env, t.Element(), text)
+	case RecordKind:
+		return parseRecord(env, t, text)
 	case IntKind:
-		if t.Enum != nil {
-			return t.Enum.parseLabel(text)
+		if t.IsEnum() {
+			return parseLabel(t, text)
 		}
 		return parseObjectIdentifier(env, t, text)
 	}

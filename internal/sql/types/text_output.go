@@ -57,8 +57,8 @@ func appendIntKindText(buffer []byte, env *Env, t Type, v Value) []byte {
 	case TimeOID:
 		return appendClock(buffer, uint64(v.first))
 	default:
-		if t.Enum != nil {
-			return t.Enum.appendLabel(buffer, v)
+		if t.IsEnum() {
+			return appendLabel(buffer, t, v)
 		}
 		if !env.canResolve(t) {
 			break

@@ -18,15 +18,17 @@ type OID = uint32
 // NoModifier is the Modifier of a type without a length, precision or scale.
 const NoModifier = -1
 
-// Type is a SQL type. Compare OIDs, or use Is, to ignore the modifier. The zero Type means none.
+// Type is a SQL type. Compare OIDs, or use Is, to ignore the modifier and the domain. The zero Type means none.
+//
+// It has four fields so that the compiler keeps it in registers.
 type Type struct {
 	OID OID
 	// Modifier is PostgreSQL's typmod, in its wire encoding.
 	Modifier int32
 	// Record describes the fields of a record where they are known. It is never persisted.
 	Record *RecordType `json:"-"`
-	// Enum is set for an enum type and for its array type.
-	Enum *Enum `json:",omitempty"`
+	// Definition is set for a user-defined type and for its array type. Its stored name is that of format 1.
+	Definition *Definition `json:"Enum,omitempty"`
 }
 
 // RecordType lists the fields of a record.
@@ -40,7 +42,9 @@ type Field struct {
 	Name string
 	Type Type
 	// Collation, unless empty, names the collation of a record's field. Only the planner uses it.
-	Collation string
+	Collation string `json:",omitempty"`
+	// ID is the attnum of a field of a named composite type.
+	ID int16
 }
 
 // NewRecordType returns the record type with fields.
@@ -54,14 +58,19 @@ func FromOID(oid OID) (Type, bool) {
 	return t, t.Info() != &missingInfo
 }
 
-// Is reports whether t and other differ at most in their modifiers.
+// Is reports whether t and other differ at most in their modifiers and domains.
 func (t Type) Is(other Type) bool { return t.OID == other.OID }
 
-// IsExactly reports whether t and other have the same OID and modifier.
-func (t Type) IsExactly(other Type) bool { return t.OID == other.OID && t.Modifier == other.Modifier }
+// IsExactly reports whether t and other have the same OID, domain and modifier.
+func (t Type) IsExactly(other Type) bool {
+	return t.Modifier == other.Modifier && t.GetCatalogOID() == other.GetCatalogOID()
+}
 
-// Base returns t without its modifier.
-func (t Type) Base() Type {
+// Base returns t without its modifier and its domain.
+func (t Type) Base() Type { return t.WithoutModifier().StripDomain() }
+
+// WithoutModifier returns t as messages name it.
+func (t Type) WithoutModifier() Type {
 	t.Modifier = NoModifier
 	return t
 }
@@ -92,9 +101,12 @@ func (t Type) IsObjectIdentifier() bool {
 
 // Element returns the element type of an array type, with the array's modifier.
 func (t Type) Element() Type {
+	for t.IsDomain() {
+		t = t.Definition.BaseType
+	}
 	t.OID = t.Info().Element
 	if t.OID == 0 {
-		t.Enum = nil
+		t.Definition = nil
 	}
 	return t
 }
@@ -107,6 +119,8 @@ func ArrayOf(element Type) (Type, error) {
 		return Type{}, pgerror.Unsupported("an array of %s", element)
 	} else if !element.IsArray() {
 		return Type{}, pgerror.New(pgerrcode.UndefinedObject, "could not find array type for data type %s", element)
+	} else if element.IsDomain() {
+		return ArrayOf(element.Definition.BaseType)
 	}
 	return element, nil
 }
@@ -118,10 +132,7 @@ func (t Type) IsStorable() bool {
 
 // IsOrdered reports whether t has equality and ordering, as keys, sorting and grouping need.
 func (t Type) IsOrdered() bool {
-	if t.IsArray() {
-		t = t.Element()
-	}
-	return t.OID != JSONOID && t.OID != VoidOID
+	return !t.Contains(func(part Type) bool { return part.OID == JSONOID || part.OID == VoidOID })
 }
 
 // modifierHeader is the offset that PostgreSQL adds to the modifiers of variable-length types.
@@ -143,6 +154,9 @@ func (t Type) MaxLength() (length int, ok bool) {
 
 // String returns the SQL spelling, as format_type does: "character varying(10)[]".
 func (t Type) String() string {
+	if t.IsDomain() {
+		return QuoteIdentifier(t.Definition.Name)
+	}
 	if t.IsArray() && t.Element().Info().Array == t.OID {
 		return t.Element().String() + "[]"
 	}

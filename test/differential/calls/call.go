@@ -100,6 +100,9 @@ func (g *generator) bindParameters(f *builtin.Function) []types.Type {
 		parameters = append(parameters, slices.Repeat(parameters[len(parameters)-1:], g.IntN(4))...)
 	}
 	element := pick(g, elementTypes...)
+	if strings.Contains(f.Name, "_populate_record") {
+		element = pairType
+	}
 	for i, parameter := range parameters {
 		switch parameter.OID {
 		case types.AnyElementOID, types.AnyNonArrayOID, types.AnyCompatibleOID:

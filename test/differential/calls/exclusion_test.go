@@ -30,7 +30,7 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 	},
 	{
 		reason: doublyInvalid,
-		name:   `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`,
+		name:   `^json_(to|populate)_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`,
 	},
 	{reason: doublyInvalid, name: `_to_record`, expected: `^error 22003`, actual: `^error 22P02 .* dimensions`},
 	{reason: doublyInvalid, name: `^jsonb_(object_agg|build_object)$`, expected: `^error 22P0`, actual: `^error 22023`},

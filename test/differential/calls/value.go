@@ -11,17 +11,18 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// setupStatement creates moodType in both databases.
-const setupStatement = "CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy')"
+// setupStatement creates moodType and pairType in both databases.
+const setupStatement = "CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy'); CREATE TYPE pair AS (a text, b jsonb)"
 
 var (
-	moodType = types.Enum{OID: 20000, ArrayOID: 20001, Name: "mood"}.NewType()
+	pairType = types.Definition{OID: 20002, ArrayOID: 20003, Name: "pair", Class: types.CompositeClass}.NewType()
+	moodType = types.Definition{OID: 20000, ArrayOID: 20001, Name: "mood"}.NewType()
 	// elementTypes stand in for polymorphic parameters. A repeated type is chosen more often.
 	elementTypes = append(lookupTypes(`int4 int4 int4 text text text int2 int8 numeric float4 float8 bool varchar
 		bpchar bytea uuid date time timestamp timestamptz interval json jsonb`), moodType)
 	castTypes = append(lookupTypes(`int2 int4 int8 numeric float4 float8 bool text varchar bpchar char name bytea uuid
 		date time timestamp timestamptz interval json jsonb oid xid int2vector oidvector
-		int2[] int4[] int8[] numeric[] float8[] text[] varchar[] bool[] jsonb[] date[] oid[]`), moodType)
+		int2[] int4[] int8[] numeric[] float8[] text[] varchar[] bool[] jsonb[] date[] oid[]`), moodType, pairType)
 )
 
 func lookupTypes(names string) (found []types.Type) {
@@ -97,6 +98,9 @@ func (g *generator) generateText(t types.Type) string {
 		return pick(g, "", "", " ") + g.generateJSON(t, 3)
 	case types.Int2VectorOID, types.OidVectorOID:
 		return generateList(g.IntN(4), " ", func() string { return g.pickWord("0 1 2 32767") })
+	case pairType.OID:
+		first := pick(g, "", "a", ` a"b,"""\) `, `"`+elementEscaper.Replace(g.generateString())+`"`)
+		return "(" + first + "," + pick(g, "", "1", `"[1, 2]"`) + ")"
 	case moodType.OID:
 		return g.pickWord("sad ok happy")
 	}

@@ -15,8 +15,6 @@ SELECT '{}'::int4multirange;
 --> ERROR 0A000: type int4multirange is not supported
 CREATE TABLE imports (id serial);
 --> CREATE TABLE
-SELECT * FROM jsonb_populate_record(NULL::imports, '{"id": 1}');
---> ERROR 0A000: the row type of table "imports" is not supported
 SET enable_seqscan = on;
 --> ERROR 0A000: configuration parameter "enable_seqscan" is not supported
 SET deadlock_timeout = '1s';

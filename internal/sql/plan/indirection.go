@@ -44,60 +44,6 @@ func (c *compiler) newArray(elementType types.Type, elements []exec.Expr) exec.E
 			}}, elements...)
 }
 
-func (s *Scope) bindRowFields(nodes []*pg_query.Node) (fields []column) {
-	for _, node := range nodes {
-		if expanded, ok := s.expandStar(node); ok {
-			fields = append(fields, expanded...)
-		} else {
-			fields = append(fields, column{value: s.bindExpression(node)})
-		}
-		checkColumnCount(len(fields))
-	}
-	for i := range fields {
-		fields[i].name = fmt.Sprintf("f%d", i+1)
-	}
-	return fields
-}
-
-func listValues(columns []column) []exec.Expr {
-	return mapSlice(columns, func(c column) exec.Expr { return c.value })
-}
-
-func (c *compiler) newRecord(columns []column) exec.Expr {
-	columns = c.resolveUnknowns(slices.Clone(columns))
-	fields := mapSlice(columns, func(field column) types.Field {
-		return types.Field{Name: field.name, Type: field.value.Type(), Collation: c.getCollation(field.value).name}
-	})
-	recordType := types.NewRecordType(fields)
-	pgerror.Raise(recordType.Record.CheckExtent())
-	return c.newCall(newPrimitive("ROW", recordType, func(values []types.Value) types.Value {
-		return types.NewRecord(fields, slices.Clone(values))
-	}), listValues(columns)...)
-}
-
-func (c *compiler) listFields(record exec.Expr) []types.Field {
-	t := record.Type()
-	if !t.Is(types.Record) {
-		pgerror.Raise(pgerror.New(pgerrcode.WrongObjectType, "type %s is not composite", t))
-	}
-	if t.Record == nil {
-		pgerror.Raise(pgerror.New(pgerrcode.WrongObjectType, "record type has not been registered"))
-	}
-	return t.Record.Fields
-}
-
-func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
-	field := c.listFields(record)[index]
-	if row, isCall := record.(*exec.Call); isCall && row.Function.Name == "ROW" && exec.IsVolatile(row) {
-		return row.Arguments[index] // As in PostgreSQL, the other fields are not evaluated.
-	}
-	function := &builtin.Function{Name: fmt.Sprintf("field%d", index+1), Result: field.Type,
-		Eval: func(_ *builtin.Context, values []types.Value) (types.Value, error) {
-			return values[0].Record().GetField(index, field.Type)
-		}}
-	return c.setImplicitCollation(c.newCall(function, record), field.Collation)
-}
-
 // bindIndirectionBase binds the operand of a field selection, which sees the column aliases of a whole row.
 func (s *Scope) bindIndirectionBase(base *pg_query.Node) exec.Expr {
 	if base.GetColumnRef() == nil {
@@ -114,25 +60,30 @@ func (s *Scope) bindIndirectionBase(base *pg_query.Node) exec.Expr {
 func (s *Scope) bindIndirection(base *pg_query.Node, steps []*pg_query.Node) exec.Expr {
 	value := s.bindIndirectionBase(base)
 	for len(steps) > 0 {
-		count := 0
-		for count < len(steps) && steps[count].GetAIndices() != nil {
-			count++
-		}
-		if count > 0 {
-			value, steps = s.bindSubscripts(value, mapSlice(steps[:count], (*pg_query.Node).GetAIndices)), steps[count:]
+		if subscripts, rest := cutSubscripts(steps); subscripts != nil {
+			value, steps = s.bindSubscripts(value, subscripts), rest
 			continue
 		}
 		if steps[0].GetAStar() != nil {
 			pgerror.Raise(pgerror.Unsupported(`row expansion via "*" in this position`))
 		}
-		name := steps[0].GetString_().GetSval()
-		index := slices.IndexFunc(s.listFields(value), func(field types.Field) bool { return field.Name == name })
-		if index < 0 {
-			s.raiseAt(noLocation, pgerrcode.UndefinedColumn, `could not identify column "%s" in record data type`, name)
-		}
-		value, steps = s.selectField(value, index), steps[1:]
+		value, steps = s.bindFieldSelection(value, steps[0].GetString_()), steps[1:]
 	}
 	return value
+}
+
+// cutSubscripts returns the subscripts with which steps starts.
+func cutSubscripts(steps []*pg_query.Node) (subscripts []*pg_query.A_Indices, rest []*pg_query.Node) {
+	for len(steps) > 0 && steps[0].GetAIndices() != nil {
+		subscripts, steps = append(subscripts, steps[0].GetAIndices()), steps[1:]
+	}
+	return subscripts, steps
+}
+
+func newElementFunction(arrayType types.Type) *builtin.Function {
+	return newPrimitive("element", arrayType.Element(), func(values []types.Value) types.Value {
+		return builtin.GetElement(values[0], values[1:])
+	})
 }
 
 func (s *Scope) bindSubscripts(array exec.Expr, subscripts []*pg_query.A_Indices) exec.Expr {
@@ -165,9 +116,7 @@ func (s *Scope) bindSubscripts(array exec.Expr, subscripts []*pg_query.A_Indices
 		}
 		lower, upper = append(lower, addBound(lowerBound)), append(upper, addBound(subscript.Uidx))
 	}
-	function := newPrimitive("element", array.Type().Element(), func(values []types.Value) types.Value {
-		return builtin.GetElement(values[0], values[1:])
-	})
+	function := newElementFunction(array.Type())
 	if isSlice {
 		function = newSliceFunction(pgerror.Must(types.ArrayOf(array.Type().Element())), lower, upper)
 	}
