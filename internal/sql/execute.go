@@ -37,6 +37,13 @@ type step struct {
 	rowCount int64
 }
 
+func (st *step) getHistory() sqltxn.History {
+	if st.prepared == nil || st.prepared.statement == nil {
+		return sqltxn.History{}
+	}
+	return st.prepared.statement.History
+}
+
 // completion is the outcome of a statement.
 type completion struct {
 	// command is "" for an empty query.
@@ -57,11 +64,9 @@ func newCompletion(command string) completion {
 
 // runStep runs one step for the client, with its retries and statistics.
 func (s *Session) runStep(next *step) error {
-	text, request := s.activity.query, sqltxn.Request{IsIrreversible: next.isResumed}
-	if p := next.prepared; p != nil {
-		if text = p.getReportedText(); p.statement != nil {
-			request.History = p.statement.History
-		}
+	text, request := s.activity.query, sqltxn.Request{IsIrreversible: next.isResumed, History: next.getHistory()}
+	if next.prepared != nil {
+		text = next.prepared.getReportedText()
 	}
 	if err := s.markActive(text); err != nil {
 		return err

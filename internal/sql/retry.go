@@ -54,6 +54,7 @@ func (s *Session) retractStep(failed *step) sqltxn.Retry {
 // repeatStep hides the transaction's portals from a recorded step, whose first run has already had its effect on
 // them. Otherwise a ROLLBACK TO would close those bound since, and clear the current step's parameters.
 func (s *Session) repeatStep(st *step) error {
+	s.txn.Request.History = st.getHistory()
 	if st != &s.currentStep {
 		all := s.portals
 		defer func() { s.portals = all }()

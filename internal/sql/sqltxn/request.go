@@ -8,7 +8,7 @@ import (
 )
 
 // Request describes one statement of the client, or the commit at its Sync, over all attempts. During a replay, the
-// earlier statements of the transaction run under the Request that failed.
+// earlier statements of the transaction run under the Request that failed, each with its own History.
 type Request struct {
 	// IsSingleStatement is set if an implicit transaction both begins and commits with the statement.
 	IsSingleStatement bool
