@@ -23,9 +23,12 @@ var errJobHasNoClient = pgerror.Unsupported("a function that needs the client's 
 func (s *Session) describeSession() *jobspb.Session {
 	state := &jobspb.Session{
 		Database: s.database.OID, SessionRole: s.settings.SessionRole, GatewayRegion: s.execution.Session.GatewayRegion(),
-		ProcessId: s.pid,
+		ProcessId: s.pid, ConnectionSettings: map[string]string{},
 	}
 	state.Role, state.Settings = s.settings.Export()
+	for _, name := range executor.ConnectionSettingNames {
+		state.ConnectionSettings[name] = pgerror.Must(s.execution.Session.GetSetting(name))
+	}
 	return state
 }
 
@@ -37,7 +40,7 @@ func (j jobSessions) newExecutor(ctx context.Context, state *jobspb.Session, cat
 	if err != nil {
 		return nil, err
 	}
-	x := executor.New(&j.engine.node, executor.NewAbsentConnection(errJobHasNoClient))
+	x := executor.New(&j.engine.node, executor.NewAbsentConnection(errJobHasNoClient, state.ConnectionSettings))
 	x.Context.Ctx, x.OriginRegion = ctx, state.GatewayRegion
 	x.SetDatabase(state.Database)
 	x.Txn.Schema.SetCatalog(catalog)

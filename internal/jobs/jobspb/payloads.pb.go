@@ -151,8 +151,10 @@ type Session struct {
 	Settings      map[string]string `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	GatewayRegion string            `protobuf:"bytes,5,opt,name=gateway_region,json=gatewayRegion,proto3" json:"gateway_region,omitempty"`
 	ProcessId     int32             `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// connection_settings has the read-only settings of the connection, such as in_hot_standby.
+	ConnectionSettings map[string]string `protobuf:"bytes,7,rep,name=connection_settings,json=connectionSettings,proto3" json:"connection_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -225,6 +227,13 @@ func (x *Session) GetProcessId() int32 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *Session) GetConnectionSettings() map[string]string {
+	if x != nil {
+		return x.ConnectionSettings
+	}
+	return nil
 }
 
 // Choice is a value that a statement generated, such as an OID.
@@ -504,7 +513,7 @@ const file_payloads_proto_rawDesc = "" +
 	"\fforeign_keys\x18\b \x03(\rR\vforeignKeys\x12*\n" +
 	"\x11global_fence_time\x18\t \x01(\x03R\x0fglobalFenceTime\x128\n" +
 	"\x18lock_timeout_nanoseconds\x18\n" +
-	" \x01(\x03R\x16lockTimeoutNanoseconds\"\xa2\x02\n" +
+	" \x01(\x03R\x16lockTimeoutNanoseconds\"\xcb\x03\n" +
 	"\aSession\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\rR\bdatabase\x12!\n" +
 	"\fsession_role\x18\x02 \x01(\rR\vsessionRole\x12\x12\n" +
@@ -512,8 +521,12 @@ const file_payloads_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x03(\v2%.regionsql.jobs.Session.SettingsEntryR\bsettings\x12%\n" +
 	"\x0egateway_region\x18\x05 \x01(\tR\rgatewayRegion\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\x05R\tprocessId\x1a;\n" +
+	"process_id\x18\x06 \x01(\x05R\tprocessId\x12`\n" +
+	"\x13connection_settings\x18\a \x03(\v2/.regionsql.jobs.Session.ConnectionSettingsEntryR\x12connectionSettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
+	"\x17ConnectionSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\x06Choice\x12\x12\n" +
@@ -544,7 +557,7 @@ func file_payloads_proto_rawDescGZIP() []byte {
 	return file_payloads_proto_rawDescData
 }
 
-var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_payloads_proto_goTypes = []any{
 	(*SchemaChange)(nil), // 0: regionsql.jobs.SchemaChange
 	(*Session)(nil),      // 1: regionsql.jobs.Session
@@ -553,16 +566,18 @@ var file_payloads_proto_goTypes = []any{
 	(*IndexUpgrade)(nil), // 4: regionsql.jobs.IndexUpgrade
 	(*RegionChange)(nil), // 5: regionsql.jobs.RegionChange
 	nil,                  // 6: regionsql.jobs.Session.SettingsEntry
+	nil,                  // 7: regionsql.jobs.Session.ConnectionSettingsEntry
 }
 var file_payloads_proto_depIdxs = []int32{
 	1, // 0: regionsql.jobs.SchemaChange.session:type_name -> regionsql.jobs.Session
 	2, // 1: regionsql.jobs.SchemaChange.choices:type_name -> regionsql.jobs.Choice
 	6, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_payloads_proto_init() }
@@ -581,7 +596,7 @@ func file_payloads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_payloads_proto_rawDesc), len(file_payloads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,11 +9,14 @@ import (
 	"regionsql/internal/sql/sqltxn"
 )
 
+// ConnectionSettingNames are the read-only settings that a Connection provides.
+var ConnectionSettingNames = []string{"in_hot_standby", "last_read_timestamp", "max_connections"}
+
 // Connection is the state that only a client's own session has, because it outlasts the client's transactions.
 // Except for GetConnectionSetting, its methods are those of builtin.Session.
 type Connection interface {
 	sqltxn.Client
-	// GetConnectionSetting returns in_hot_standby, last_read_timestamp or max_connections.
+	// GetConnectionSetting returns the value of one of ConnectionSettingNames.
 	GetConnectionSetting(name string) (string, error)
 	SetSetting(name, value string, isLocal bool) error
 	ResetSetting(name string, isLocal bool) error
@@ -23,8 +26,11 @@ type Connection interface {
 }
 
 // NewAbsentConnection returns the Connection of an executor without a client, whose transactions are single
-// statements. A function that needs the client's session fails with err.
-func NewAbsentConnection(err error) Connection { return absentConnection{err} }
+// statements. A function that needs the client's session fails with err. settings, which may be nil, has the client's
+// values of ConnectionSettingNames.
+func NewAbsentConnection(err error, settings map[string]string) Connection {
+	return absentConnection{err, settings}
+}
 
 // GetConnection returns the argument of New, or else that of NewAbsentConnection.
 func (x *Executor) GetConnection() (Connection, error) {
@@ -34,12 +40,21 @@ func (x *Executor) GetConnection() (Connection, error) {
 	return x.connection, nil
 }
 
-type absentConnection struct{ err error }
+type absentConnection struct {
+	err      error
+	settings map[string]string
+}
+
+func (c absentConnection) GetConnectionSetting(name string) (string, error) {
+	if value, isKnown := c.settings[name]; isKnown {
+		return value, nil
+	}
+	return "", c.err
+}
 
 func (absentConnection) CheckLogin(*schema.Catalog, time.Duration) error { return nil }
 func (absentConnection) CanReplay() bool                                 { return true }
 func (absentConnection) HasSentCommit(bool) bool                         { return false }
-func (c absentConnection) GetConnectionSetting(string) (string, error)   { return "", c.err }
 func (c absentConnection) SetSetting(string, string, bool) error         { return c.err }
 func (c absentConnection) ResetSetting(string, bool) error               { return c.err }
 func (c absentConnection) ReleaseAdvisoryLocks(context.Context) error    { return c.err }

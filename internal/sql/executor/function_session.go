@@ -26,9 +26,10 @@ func (x *Executor) getRoleName(oid schema.OID) string {
 
 // FormatSetting returns the setting name, which is in lower case, as SHOW would print it under values.
 func (x *Executor) FormatSetting(values *settings.Values, name string) (string, error) {
-	switch name {
-	case "in_hot_standby", "last_read_timestamp", "max_connections":
+	if slices.Contains(ConnectionSettingNames, name) {
 		return x.connection.GetConnectionSetting(name)
+	}
+	switch name {
 	case "is_superuser":
 		return settings.FormatBoolean(x.Txn.Schema.Catalog.IsSuperuser(values.GetUser())), nil
 	case "regions":

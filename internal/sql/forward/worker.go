@@ -42,7 +42,7 @@ type worker struct {
 }
 
 func newWorker(node *Node) *worker {
-	w := &worker{node: node, executor: executor.New(node.executors, executor.NewAbsentConnection(ErrDeclined))}
+	w := &worker{node: node, executor: executor.New(node.executors, executor.NewAbsentConnection(ErrDeclined, nil))}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	w.executor.Context.Ctx, w.decline = ctx, func() { cancel(ErrDeclined) }
 	w.locks.manager, w.executor.Txn.Locks = node.locks, &w.locks
