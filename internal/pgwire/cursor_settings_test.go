@@ -23,3 +23,14 @@ func TestCursorKeepsItsSnapshotAfterASettingChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestCursorRepeatsNoRowIfItsSecondExecutionDiffers(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, _ *pgx.Conn) {
+		servertest.Execute(t, reader, `BEGIN; PREPARE b AS SELECT; PREPARE c AS SELECT; DECLARE names CURSOR FOR
+			(SELECT name FROM pg_prepared_statements WHERE length(name) = 1 ORDER BY 1) UNION ALL SELECT now()::text;
+			MOVE 1 names; PREPARE a AS SELECT; SET TimeZone = 'Asia/Tokyo'`)
+		if name := servertest.QueryValue[string](t, reader, "FETCH names"); name != "c" {
+			t.Errorf("FETCH returned %q, expected c", name)
+		}
+	})
+}

@@ -236,15 +236,7 @@ func (s *Session) startPortal(p *portal) error {
 	if err != nil {
 		return err
 	}
-	if p.result, err = s.startPlan(p.prepared, p.prepared.plan.Statement, values, true); err != nil {
-		return err
-	}
-	if p.prepared.plan.HasSideEffects {
-		err = s.pinResult(&p.result, p.prepared)
-	} else {
-		err = s.suspendResult(&p.result, p.prepared)
-	}
-	if err != nil {
+	if p.result, err = s.startPortalResult(p.prepared, values, 0); err != nil {
 		return err
 	}
 	s.keepReadView(&p.result)

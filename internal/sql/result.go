@@ -34,7 +34,7 @@ type result struct {
 	cursor   *exec.Cursor
 	// deferredOutputs, unless nil, completes each row of buffered and cursor when it is fetched.
 	deferredOutputs *exec.DeferredOutputs
-	// origin, unless nil, lets the first fetch start the query again.
+	// origin, unless nil, lets a fetch start the query again.
 	origin *resultOrigin
 	// options are those under which cursor reads.
 	options kv.StatementOptions
@@ -77,7 +77,7 @@ func (r *result) readCursor() (row []types.Value, ok bool, err error) {
 }
 
 func (r *result) readRow() (row []types.Value, ok bool, err error) {
-	r.origin = nil
+	r.recordFetch()
 	if len(r.buffered) == 0 {
 		row, ok, err = r.readCursor()
 	} else {
@@ -86,7 +86,7 @@ func (r *result) readRow() (row []types.Value, ok bool, err error) {
 	if ok && r.deferredOutputs != nil {
 		if row, err = r.deferredOutputs.ComputeRow(row); err != nil {
 			r.close()
-			r.buffered, r.err = nil, err // No later fetch may skip the row.
+			r.buffered, r.origin, r.err = nil, nil, err // No later fetch may skip the row.
 		}
 	}
 	return row, ok && err == nil, err
@@ -116,6 +116,7 @@ func (r *result) bufferRowsFrom(readRow func() ([]types.Value, bool, error), byt
 
 // bufferAllRows computes the remaining rows of r, including their deferred outputs.
 func (s *Session) bufferAllRows(r *result) error {
+	r.origin = nil
 	limit, source := s.execution.MemoryLimit, *r
 	defer source.close()
 	r.buffered, r.cursor, r.view, r.deferredOutputs = nil, nil, nil, nil
@@ -167,19 +168,26 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 		start = s.startLockingCursor
 	}
 	r, err := start(p, values, sentCount)
-	// A query that cannot read ahead has not made its snapshot known to any leader.
-	isUnread := sentCount == 0 && (p.plan.HasLastingCalls() || p.isLockingQuery() && p.plan.HasVolatileCalls)
-	if err == nil && isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
-		err = s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.SettledSnapshot)
+	if err == nil && sentCount == 0 {
+		err = s.maybeSettleSnapshot(&r, p)
 	}
 	return r, err
+}
+
+// maybeSettleSnapshot waits if r, the result of p, has not read ahead: no leader knows its snapshot then.
+func (s *Session) maybeSettleSnapshot(r *result, p *prepared) error {
+	isUnread := !p.plan.CanReadAhead() || p.isLockingQuery() && p.plan.HasVolatileCalls
+	if isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
+		return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.SettledSnapshot)
+	}
+	return nil
 }
 
 func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
 	r, err := s.startPlan(p, p.plan.Statement, values, true)
 	switch {
 	case err != nil:
-	case p.plan.Writes, sentCount > 0 && p.plan.HasLastingCalls() && exec.IsSingleRow(p.plan.Root):
+	case p.plan.Writes, sentCount > 0 && !p.plan.CanReadAhead() && exec.IsSingleRow(p.plan.Root):
 		err = s.bufferAllRows(&r)
 	default:
 		err = s.suspendResult(&r, p)
@@ -190,7 +198,7 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 // suspendResult prepares r, the result of the query p, to be read during later statements. It keeps the error of a
 // row until the client fetches that row, as the client may never do so.
 func (s *Session) suspendResult(r *result, p *prepared) error {
-	if !p.plan.HasLastingCalls() {
+	if p.plan.CanReadAhead() {
 		r.origin = s.newResultOrigin(p, r.cursor)
 		r.deferredOutputs = r.cursor.DeferOutputs()
 		if err := r.bufferRows(prefetchBytes); err != nil && !sqltxn.IsRowError(err) {
@@ -204,7 +212,7 @@ func (s *Session) suspendResult(r *result, p *prepared) error {
 func (s *Session) pinResult(r *result, p *prepared) error {
 	if r.cursor == nil {
 		return nil
-	} else if s.execution.Txn.LocksReads() && !p.plan.HasLastingCalls() {
+	} else if s.execution.Txn.LocksReads() && p.plan.CanReadAhead() {
 		// The reads of a view take no locks, which this retry needs for its progress.
 		err := r.bufferRows(s.execution.MemoryLimit)
 		if sqltxn.IsRowError(err) {
@@ -215,7 +223,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
 	s.txn.HasSuspendedQueries = true
-	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls() {
+	if len(p.plan.Accesses) == 0 && !p.plan.CanReadAhead() {
 		return nil // The query reads no table, and so needs no clock wait.
 	}
 	return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot)
@@ -240,7 +248,7 @@ func (s *Session) refreshPortalCatalog() error {
 func (s *Session) resumeResult(r *result) (suspend func()) {
 	origin := s.takeOutdatedOrigin(r)
 	view := r.view
-	if view == nil {
+	if view == nil || r.cursor == nil && origin == nil {
 		return func() {}
 	}
 	options := r.options
@@ -251,7 +259,10 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 	s.txn.ContinueStatement(options)
 	s.execution.ReadView, s.execution.ViewCatalog = view, r.catalog
 	if origin != nil {
-		r.err = sqltxn.ConvertRestart(s.restartResult(r, origin))
+		if err := s.restartResult(r, origin); err != nil {
+			r.close()
+			r.buffered, r.err = nil, sqltxn.ConvertRestart(err)
+		}
 	}
 	view.SetActive(true)
 	return func() {

@@ -2,63 +2,119 @@ package sql
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
-// PostgreSQL runs no part of a cursor's query before its first fetch, but suspendResult reads ahead. So if a setting
-// has changed by then, that fetch discards the rows and runs the query again, in the read view of its start.
+// PostgreSQL computes a cursor's rows as they are fetched, but suspendResult reads ahead. So the first fetch after a
+// change of a setting runs the query again, in the read view of its start. It skips the rows that the client has under
+// the old settings, and continues under the current ones. That execution does not read ahead, and so is the last.
 
-// resultOrigin is what a result was started with.
+// resultOrigin is what a result was started with, and what has been fetched from it.
 type resultOrigin struct {
 	statement  *exec.Statement
 	parameters []types.Value
 	// literalEnv keeps the meaning of the literals.
-	literalEnv      types.Env
-	settingsVersion uint64
+	literalEnv types.Env
+	settings   *settings.Values
+	fetched    rowDigest
 }
 
-// newResultOrigin returns nil unless cursor, which runs p, may depend on a setting and can be repeated.
+// rowDigest identifies a sequence of rows.
+type rowDigest struct {
+	rowCount int
+	hash     uint64
+}
+
+var rowDigestSeed = maphash.MakeSeed()
+
+func (d *rowDigest) addRow(row []types.Value) {
+	var key []byte
+	for _, value := range row {
+		key = types.AppendGroupKey(key[:0], value)
+		d.hash = maphash.Comparable(rowDigestSeed, [2]uint64{d.hash, maphash.Bytes(rowDigestSeed, key)})
+	}
+	d.rowCount++
+}
+
+// newResultOrigin returns nil unless cursor, which runs p, may depend on a setting.
 func (s *Session) newResultOrigin(p *prepared, cursor *exec.Cursor) *resultOrigin {
-	if !p.plan.HasStableOperations || p.plan.UnrepeatableCallCount > 0 {
+	if !p.plan.HasStableOperations {
 		return nil
 	}
 	return &resultOrigin{
 		statement: p.plan.Statement, parameters: slices.Clone(cursor.GetParameters()),
-		literalEnv: *cmp.Or(p.getQuery().LiteralEnv, &s.execution.Env), settingsVersion: s.execution.SettingsVersion,
+		literalEnv: *cmp.Or(p.getQuery().LiteralEnv, &s.execution.Env), settings: s.settings.Values,
 	}
 }
 
-// takeOutdatedOrigin clears r.origin, and returns it if a setting has changed since.
+// recordFetch precedes the fetch of a row. It clears r.origin once no setting can invalidate what r has read ahead.
+func (r *result) recordFetch() {
+	switch {
+	case r.origin == nil:
+	case len(r.buffered) > 0 && r.origin.statement.ReadsSettingsAfterFirstRow():
+		r.origin.fetched.addRow(r.buffered[0])
+	default:
+		r.origin = nil
+	}
+}
+
+// takeOutdatedOrigin clears and returns r.origin if a setting has changed since.
 func (s *Session) takeOutdatedOrigin(r *result) *resultOrigin {
 	origin := r.origin
-	if r.origin = nil; origin != nil && origin.settingsVersion != s.execution.SettingsVersion {
+	if origin != nil && origin.settings != s.settings.Values {
+		r.origin = nil
 		return origin
 	}
-	if r.cursor == nil {
+	if origin == nil && r.cursor == nil {
 		r.close() // Only a restart needed the view.
 	}
 	return nil
 }
 
-// restartResult replaces the rows of r, whose view is inactive.
-func (s *Session) restartResult(r *result, origin *resultOrigin) (err error) {
-	if r.cursor != nil {
-		r.cursor.Close()
-	} else if len(origin.statement.Accesses) > 0 {
+// restartResult replaces the unfetched rows of r, whose view is inactive. It keeps them if the second execution starts
+// with other rows than were fetched, as one of pg_stat_activity can, since a row could then be missed or repeated.
+func (s *Session) restartResult(r *result, origin *resultOrigin) error {
+	if r.cursor == nil && len(origin.statement.Accesses) > 0 {
 		// pinResult has omitted this. If the snapshot moves, each read of the view must be the same at both snapshots.
-		err = s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot)
-	}
-	if r.cursor, r.buffered, r.deferredOutputs = nil, nil, nil; err != nil {
-		return err
+		if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot); err != nil {
+			return err
+		}
 	}
 	s.txn.HasSuspendedQueries = true
 	r.view.SetActive(true)
+	restarted, skipped, err := s.repeatFetchedRows(origin)
+	if err == nil && skipped == origin.fetched {
+		r.cursor, restarted.cursor = restarted.cursor, r.cursor
+		r.buffered, r.deferredOutputs, r.err = nil, restarted.deferredOutputs, nil
+	}
+	restarted.close()
+	return err
+}
+
+// repeatFetchedRows starts the query of origin, and skips as many rows as were fetched, under the settings of origin.
+func (s *Session) repeatFetchedRows(origin *resultOrigin) (r result, skipped rowDigest, err error) {
+	if origin.fetched.rowCount > 0 {
+		defer s.settings.Override(origin.settings)()
+	}
 	s.execution.MaySuspend = true
 	r.cursor, err = s.executor.Start(&origin.literalEnv, origin.statement, origin.parameters)
 	s.execution.MaySuspend = false
-	return err
+	if err != nil {
+		return r, skipped, err
+	}
+	r.deferredOutputs = r.cursor.DeferOutputs()
+	for skipped.rowCount < origin.fetched.rowCount {
+		row, ok, err := r.readCursor()
+		if !ok {
+			return r, skipped, err
+		}
+		skipped.addRow(row)
+	}
+	return r, skipped, nil
 }

@@ -19,7 +19,10 @@ With the `SET` before the first, the sequential, bitmap and index scans all used
 **Second fix.** A query with an operation that is not immutable keeps a read view until its first fetch. If a setting has changed by then, the fetch fixes the snapshot and runs the query again in that view.
 So only such a cursor pays the wait, and risks the `40001`, of the failed attempt.
 
-**Open.** A query with a side effect cannot run twice. And a `UNION ALL` arm keeps the settings of the first `FETCH`, while we found no plan of a plain one in PostgreSQL that does.
+**Third fix.** Two cases remained. A query with a side effect cannot run twice, so it now neither opens its plan nor reads ahead before its fetch (`Statement.CanReadAhead`), and its `DECLARE` waits as one with `nextval` does.
+A `UNION ALL` arm kept the settings of the first `FETCH`. The second execution now also follows a later fetch: it skips the fetched rows under the old settings. If their hash differs,
+as it can for `pg_stat_activity`, the cursor keeps its old rows. Deferring the arms' select lists instead would have missed a condition or an aggregate in a later arm.
 
-**Tests.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15, `TestCursorKeepsItsSnapshotAfterASettingChanges`, and the expected failure
-[cursor-keeps-earlier-settings.py](../../test/knownissues/testdata/clients/cursor-keeps-earlier-settings.py).
+**Remaining.** Operators that work in batches compute rows before their fetch. `SELECT (SELECT e.at::text FROM e other WHERE other.id = e.id) FROM e` keeps the zone of the first `FETCH` for a batch, where PostgreSQL uses that of each.
+
+**Tests.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15, `TestCursorKeepsItsSnapshotAfterASettingChanges` and `TestCursorRepeatsNoRowIfItsSecondExecutionDiffers`.

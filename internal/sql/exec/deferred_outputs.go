@@ -29,13 +29,19 @@ func (e *deferredInput) Eval(*State) (types.Value, error) { return e.owner.input
 func (e *deferredInput) getLabel() string                 { return "input" }
 
 // DeferOutputs makes Next return the input rows of the result, which stays valid after Close. It returns nil, and
-// changes nothing, if no output depends on a setting, or if a side effect could not stay in order with the outputs.
+// changes nothing, if no output depends on a setting. It requires Statement.CanReadAhead.
 func (c *Cursor) DeferOutputs() *DeferredOutputs {
-	if !slices.ContainsFunc(c.outputs, isDeferrable) || !c.statement.canDeferSideEffects() {
+	if !slices.ContainsFunc(c.outputs, isDeferrable) {
 		return nil
 	}
-	d := &DeferredOutputs{state: c.state}
-	for _, output := range c.outputs {
+	d := splitOutputs(c.outputs)
+	d.state, c.outputs, c.row, c.hasDeferredOutputs = c.state, d.inputs, make([]types.Value, len(d.inputs)), true
+	return d
+}
+
+func splitOutputs(outputs []Expr) *DeferredOutputs {
+	d := new(DeferredOutputs)
+	for _, output := range outputs {
 		isInput := !isDeferrable(output)
 		d.outputs = append(d.outputs, Rewrite(output, func(e Expr) Expr {
 			if _, isColumn := e.(*ColumnRef); !isInput && !isColumn && !readsSnapshot(e) {
@@ -45,7 +51,6 @@ func (c *Cursor) DeferOutputs() *DeferredOutputs {
 			return &deferredInput{NewOperation(e.Type()), d, len(d.inputs) - 1}
 		}))
 	}
-	c.outputs, c.row, c.hasDeferredOutputs = d.inputs, make([]types.Value, len(d.inputs)), true
 	return d
 }
 

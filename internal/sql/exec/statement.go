@@ -78,7 +78,8 @@ type Statement struct {
 	buffersResult bool
 	resultSlots   SlotSet
 
-	cursors sync.Pool
+	readAhead readAheadAnalysis
+	cursors   sync.Pool
 }
 
 // HasLastingCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.
@@ -102,8 +103,8 @@ type Cursor struct {
 	// countsRows is false if rowCount is that of a mutation.
 	countsRows  bool
 	isExhausted bool
-	// isOpenDeferred is set until the first row is asked for, if root takes locks and may be suspended. Opening it
-	// could read rows that the transaction changes before that.
+	// isOpenDeferred is set until the first row is asked for, if root may be suspended and takes locks or cannot read
+	// ahead. Opening it could read rows or settings that the transaction changes before that.
 	isOpenDeferred bool
 	// result has the rows of a statement with buffersResult.
 	result rowQueue
@@ -151,7 +152,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 			return err
 		}
 	}
-	c.isOpenDeferred = s.isIncremental
+	c.isOpenDeferred = s.isIncremental || context.MaySuspend && !c.statement.CanReadAhead()
 	if c.root == nil || c.isOpenDeferred || c.statement.buffersResult {
 		return nil
 	}

@@ -68,6 +68,14 @@ func (s *State) Replace(current, committed *Values) {
 	}
 }
 
+// Override puts values in force until the call of restore. Unlike Replace, it adds no custom setting to them.
+func (s *State) Override(values *Values) (restore func()) {
+	previous := s.Values
+	s.Values = values
+	s.onChange(values)
+	return func() { s.Replace(previous, s.Committed) }
+}
+
 // Encode returns the values in force as the argument of Decode.
 func (s *State) Encode() []byte {
 	if s.encodedValues != s.Values {
