@@ -20,3 +20,6 @@ So every log is now full once half of the reserve is used (`TestWitnessQuotaEnds
 
 **Tests.** `TestFullLogKeepsItsEntriesAndResumesForANewStandby` replaces the test that expected the drop. `TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem` covers the leader's rule.
 No test in CI fills a cluster's quota, which takes 256 MiB for each witness.
+
+**What remains.** A node counts as low on space for five minutes after it has space again, and cannot become a standby meanwhile. In one run with all six disks nearly full,
+the frontier resumed about 305 s after they were freed. No commit was lost.
