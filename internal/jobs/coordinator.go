@@ -47,9 +47,14 @@ func (r *Registry) wakeLoops() {
 	}
 }
 
+// RunPeriodicTask calls work every 10 s while this node is the coordinator. It returns after Close.
+func (r *Registry) RunPeriodicTask(description string, work func(context.Context) error) {
+	r.repeatOnCoordinator(description, nil, work)
+}
+
 // repeatOnCoordinator calls work when this node becomes the coordinator, and then for each of requests and
 // after each scanInterval.
-func (r *Registry) repeatOnCoordinator(requests <-chan struct{}, work func(context.Context) error) {
+func (r *Registry) repeatOnCoordinator(description string, requests <-chan struct{}, work func(context.Context) error) {
 	for dueTime := time.Now().Add(scanInterval); ; {
 		select {
 		case <-r.ctx.Done():
@@ -65,7 +70,7 @@ func (r *Registry) repeatOnCoordinator(requests <-chan struct{}, work func(conte
 			if err := work(r.ctx); err == nil {
 				dueTime = time.Now().Add(scanInterval)
 			} else if r.ctx.Err() == nil {
-				r.config.Logger.Warn("the search for jobs failed and will be repeated", "error", err)
+				r.config.Logger.Warn(description+" failed and will be repeated", "error", err)
 			}
 		}
 	}

@@ -114,8 +114,8 @@ func NewRegistry(config Config) *Registry {
 		config.Router.Transport.Handle(protocol.MethodProbeJob, r.serveProbe)
 		config.Router.Transport.Handle(protocol.MethodGetJobError, r.serveUnredactedError)
 	}
-	r.startTask(func() { r.repeatOnCoordinator(r.scanRequests, r.startJobs) })
-	r.startTask(func() { r.repeatOnCoordinator(r.discoveryRequests, r.discoverJobs) })
+	r.startTask(func() { r.repeatOnCoordinator("the search for jobs", r.scanRequests, r.startJobs) })
+	r.startTask(func() { r.repeatOnCoordinator("the search for jobs", r.discoveryRequests, r.discoverJobs) })
 	return r
 }
 

@@ -3,7 +3,10 @@ package recovery_test
 import (
 	"testing"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/testutil"
 )
 
 // With this increment, 100 values advance a sequence as far as 23 days of 50,000 values a second do.
@@ -20,5 +23,16 @@ func TestS21BigintSequenceRepeatsNoValueOfALongCut(t *testing.T) {
 		servertest.Execute(t, connection, "INSERT INTO items (c) VALUES (nextval('owned'))")
 		expectTrue(t, connection, "SELECT nextval('descending') < -1e11",
 			"SELECT a > 1e11 AND b = 67108865 AND c = b AND d = b AND e = 281474976710657 FROM items")
+	})
+}
+
+func TestS21RecoveryRepeatsTheLostSkipOfAnEarlierOne(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), "CREATE SEQUENCE ids")
+		for _, fenceTime := range []hlc.Timestamp{1, 3} {
+			_, err := ddl.FinishGlobalRecovery(t.Context(), cluster.GetStore(1), fenceTime, []hlc.Timestamp{1, 2, 3}[:fenceTime], false)
+			testutil.RequireNoError(t, err)
+		}
+		expectTrue(t, cluster.Connect(1), "SELECT nextval('ids') = (3::bigint << 48) + 1")
 	})
 }

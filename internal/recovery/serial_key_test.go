@@ -70,10 +70,9 @@ func TestS23GlobalRecoveryRevokesReservedValues(t *testing.T) {
 	})
 }
 
-// The lost reservations of line exceed what the recovery skips. No kept row has one of their values.
 func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 3000)"
+		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 1500)"
 		connection := cluster.Connect(3)
 		servertest.Execute(t, connection, `CREATE SEQUENCE ranks INCREMENT -7; CREATE TABLE invoices
 			(amount int, number bigserial, line smallserial, rank int DEFAULT nextval('ranks'))`)
@@ -82,8 +81,8 @@ func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
 		wipeAndRestart(t, cluster, 1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
 		servertest.Execute(t, connection, insert)
-		expectTrue(t, connection, "SELECT count(DISTINCT line) = count(*) AND count(*) = 3000 FROM invoices",
-			"SELECT min(number) > 3000 AND max(rank) < -7 * 3000 FROM invoices")
+		expectTrue(t, connection, "SELECT count(DISTINCT line) = count(*) AND count(*) = 1500 FROM invoices",
+			"SELECT min(number) > 1500 AND min(line) > 1500 AND max(rank) < -7 * 1500 FROM invoices")
 	})
 }
 

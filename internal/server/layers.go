@@ -256,7 +256,7 @@ func (n *instance) openSQL(self *identity, l *layers) {
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health,
 		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs,
-		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal,
+		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {
 			run := admin.Recovery{

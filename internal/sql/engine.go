@@ -74,6 +74,8 @@ type Config struct {
 	ScanStored func(kv.Span) ([]kv.Pair, error)
 	// GetGlobalFenceTime is table.Sequences.GetGlobalFenceTime.
 	GetGlobalFenceTime func() hlc.Timestamp
+	// ConfirmGlobalLog is table.Sequences.ConfirmGlobalLog.
+	ConfirmGlobalLog func(context.Context, hlc.Timestamp) bool
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.
@@ -131,14 +133,15 @@ func NewEngine(config Config) *Engine {
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
 		config.Transport.Handle(protocol.MethodAnalyze, e.serveAnalyze)
 		e.enableSequenceTransfers()
+		e.background.Go(func() { config.Jobs.RunPeriodicTask("the renewal of sequence limits", e.node.Sequences.RenewLimits) })
 	}
 	return e
 }
 
 func (e *Engine) configureNode() {
 	n, config := &e.node, &e.config
-	n.Store, n.InitialRegions, n.Sequences = config.Store, config.Store.InitialRegions(), table.NewSequences(config.Store)
-	n.Sequences.GetGlobalFenceTime = config.GetGlobalFenceTime
+	n.Store, n.InitialRegions, n.Sequences = config.Store, config.Store.InitialRegions(), table.NewSequences(config.Store, &n.Catalogs)
+	n.Sequences.GetGlobalFenceTime, n.Sequences.ConfirmGlobalLog = config.GetGlobalFenceTime, config.ConfirmGlobalLog
 	n.RequestIndexUpgrade = config.Jobs.WakeCoordinator
 	n.Commits, n.Rollbacks, n.Retries, n.Plans = e.metrics.commits, e.metrics.rollbacks, e.metrics.retries, e.metrics.plans
 	n.Logger, n.Version, n.Cluster, n.Admission = config.Logger, config.Version, config.Cluster, e.admission

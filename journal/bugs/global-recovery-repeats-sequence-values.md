@@ -15,7 +15,7 @@ from a backup that precedes the recovery of the global group skips from that pos
 sequence with `CYCLE` alone, and one that was
 [set or restarted since](backup-undoes-setval.md).
 
-**What remains.** Values can still repeat if the lost entries had advanced a sequence further, or held a `setval` or
+**What remained** until [the limit on `nextval`](../design/sequences-after-global-recovery.md). Values could still repeat if the lost entries had advanced a sequence further, or held a `setval` or
 `RESTART`, and no backup has that. If the values only went to clients, the surviving disks are those of a history without
 the calls, so no recovery can know them. If they are in surviving rows, the highest one cannot be told from an explicit
 value, such as a sentinel at the end of the range, past which the sequence would be exhausted. Values that are drawn

@@ -109,4 +109,4 @@
 | [One version in Pebble, the rest in memory](single-version-storage.md) | Why old versions never reach the disk |
 | [A page cache in front of Pebble](page-cache.md) | Cheaper point reads and short scans |
 | [Compaction, the tail and the size of the data](compaction.md) | Pebble's options on a large store |
-| [Sequences after a recovery of the global group](sequences-after-global-recovery.md) | Why uniqueness conflicts with availability; a skip of 2^48 |
+| [Sequences after a recovery of the global group](sequences-after-global-recovery.md) | Why uniqueness conflicts with availability; a limit on `nextval` that the skip covers |

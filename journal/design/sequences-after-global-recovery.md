@@ -21,22 +21,42 @@ two per node.) Setting them aside for good shortens the declared range. An opera
 
 The argument needs the time to draw V. At 50,000 values a second that is under a second for `smallint`, 12 hours for `integer`, and never for `bigint`. So it leaves room for a fix for `bigint` alone.
 
+A second model checked this argument.
+
 ## Options
 
 | Option | Gives up | Verdict |
 | --- | --- | --- |
-| Reserve only within the skipped distance of what every possible survivor has synced | 1 | Not built. A cut, which is common, would stop the inserts of healthy regions, to protect against a long cut that ends in the destruction of the majority |
-| Refuse `nextval` after the recovery until a `setval` | 2 | Not built. It is safe only while the sequence stays unused. The operator has no better bound than the skip, and the obvious `setval` to the column's maximum repeats more values |
-| Skip 2^48 for `bigint` values | 3, for narrow sequences | Chosen |
+| Skip 2^48 for `bigint` values | 3, for narrow sequences, large increments and a lost `setval` or `RESTART` | Built first. It left a wrong answer |
+| Refuse `nextval` after the recovery until a `setval` | 2 | Not built. The operator has no better bound than the skip, and the obvious `setval` to the column's maximum repeats more values |
+| Count the skip in steps, and make `setval` and `RESTART` wait for every region | 3, for narrow sequences | Not built. Every `setval` and `TRUNCATE ... RESTART IDENTITY` would fail during a cut, though almost all are harmless |
+| Return only values that every region's recovery would skip | 1 | Chosen. A cut costs an error, and only after 2^25 values of a `serial`, or 2^47 of a `bigserial` |
 
-Reservations of one sequence commit one after another, and each has at most 2^18 values. With an increment of 1, passing 2^48 takes 2^30 lost global commits, or 178 years at 50,000 values a second.
-A larger increment shortens that in proportion. Values stay below 2^53, and so exact in JavaScript, for 31 recoveries.
+The chosen option was first rejected because a cut would stop the inserts of healthy regions. That overrated the cost: a `serial` that uses 2^25 values during a cut
+is exhausted within 64 times that period anyway. Short sequences do pay: one with under 16 values left needs every region for each of them.
 
-A sequence that feeds an `integer` or `smallint` column keeps the skip of 2^26, since a larger one would fail every insert. A lost `setval` or `RESTART` can still put the lost values anywhere.
+## The limit
 
-**Test.** `TestS21BigintSequenceRepeatsNoValueOfALongCut`.
+A region can have any state of the sequence since the last one that it has confirmed, also during a cut, which may be one-way. Each state has a range of values that a recovery from it
+never returns. The limit is the intersection of those ranges, which also covers a change of direction, of the bounds or of a column's type.
 
-## Check by a second model
+- A reservation and a `setval` narrow it in their own commit. Usually that writes nothing.
+- A schema change narrows a second row. With one row it would conflict with the `nextval` of its own transaction. A separate transaction would let a rolled-back `RESTART` stop the sequence.
+- The coordinator of jobs widens it every 10 s, if half is used and every region confirms. So an idle sequence is ready for a cut after an import or a restore.
+- A block outside the limit waits until every region has its reservation. The node keeps it meanwhile, so that retries use up no values.
+- A recovery sets a new limit without a confirmation, which the destroyed regions could not give. A survivor that misses this commit, and later recovers alone, finds the earlier recovery in its log and skips twice.
 
-The argument holds for ranges that can be exhausted. Two cases have fixes that are not built. The skip of 2^48 is divided by the increment, so `INCREMENT 2^30` skips
-only 2^18 values; it could count steps instead. And `setval` and `RESTART` could wait for every region, without stopping `nextval`.
+**Rejected.** A stored ceiling, to which the recovery jumps, needs no part in schema changes. But it exhausts a sequence that was restarted or narrowed after its last reservation.
+
+**Wrong guess.** The first version asked only the regions with groups. A region has none until a table has rows there, and can still be the survivor.
+
+With an increment of 1, `bigint` values stay below 2^53, and so exact in JavaScript, for 31 recoveries.
+
+## What has no fix
+
+The confirmation waits up to a second for every reachable node, but requires only one of each region. A node that was down meanwhile can be the only survivor. The argument above
+holds for it as S, and property 1 then says that one stopped node does not stop `nextval`, which the cluster must keep. The survivor cannot tell how far behind it is,
+so the command states the condition, and the check after `--accept-partial-transactions` compares each sequence with its column.
+
+**Tests.** `TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips`, `TestSequenceBeyondItsLimitNeedsOneNodeOfEachRegion`,
+`TestS21RecoveryRepeatsTheLostSkipOfAnEarlierOne` and `TestS21BigintSequenceRepeatsNoValueOfALongCut`.

@@ -45,7 +45,7 @@ var recoveryMutations = []mutation{
 		"max(export.emptyThrough[group], export.createdAt[group])", "export.emptyThrough[group]"},
 	{"recovery", "TestS20GroupThatWasCreatedAfterAnUntoleratedLossCausesNoRefusal", "kv/global/report.go",
 		"m.followsUnreportedGroup(view, view.Groups[id])", "false"},
-	{"recovery", "TestS21BigintSequenceRepeatsNoValueOfALongCut", "sql/table/sequence.go", "1 << 48", "1 << 26"},
+	{"recovery", "TestS21BigintSequenceRepeatsNoValueOfALongCut", "sql/table/sequence_skip.go", "1 << 48", "1 << 26"},
 	{"recovery", "TestS20UnreplicatedTableIsKeptWholeOnlyIfItIsExported", "sql/admin/recovery.go",
 		"case part.IsUnexported:", "case false:"},
 	{"recovery", "TestS21DestroyedRegionKeepsNothingThatUsedALostEntry", "recovery/timestamp.go",

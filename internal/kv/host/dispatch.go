@@ -35,6 +35,7 @@ func (h *Host) registerHandlers() {
 	handleMessage(h, protocol.MethodPublishReports, func(_ transport.Request, reports *regionReports) {
 		h.receiveSubscribedReports(reports)
 	})
+	h.Transport.Handle(protocol.MethodConfirmGlobalLog, h.handleGlobalLogConfirmation)
 	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *protocol.TxnList) {
 		if registry := h.registry.Load(); registry != nil {
 			*transactions = (*registry).FilterEnded(*transactions)

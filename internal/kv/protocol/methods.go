@@ -54,6 +54,8 @@ const (
 	// MethodSubscribeToReports is a message that asks for the witnesses' reports about a region, by MethodPublishReports.
 	MethodSubscribeToReports
 	MethodPublishReports
+	// MethodConfirmGlobalLog takes a timestamp. Its reply is empty unless the node has the global log through that.
+	MethodConfirmGlobalLog
 	transactionMethodLimit
 )
 

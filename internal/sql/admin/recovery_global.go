@@ -98,11 +98,15 @@ func (r *Recovery) runGlobalPlan(ctx context.Context, plan *recovery.GlobalPlan)
 }
 
 func (r *Recovery) finishGlobalRecovery(ctx context.Context, fenceTime hlc.Timestamp, needsRepair bool) error {
-	sequences, err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fenceTime, needsRepair)
+	var loggedFenceTimes []hlc.Timestamp
+	for _, period := range r.Service.Host.GetExports().LostPeriods {
+		loggedFenceTimes = append(loggedFenceTimes, period.Through)
+	}
+	sequences, err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fenceTime, loggedFenceTimes, needsRepair)
 	if err == nil && len(sequences) > 0 {
-		r.Report(fmt.Sprintf("These sequences have skipped a sixteenth of their remaining range, but at most 2^48 "+
-			"for bigint values and 2^26 for narrower ones: %s. "+
-			"If clients of the unreachable nodes have drawn further values, or run setval or RESTART, use setval.",
+		r.Report(fmt.Sprintf("These sequences have skipped the values that lost commits may have reserved: %s. "+
+			"They repeat no value if all nodes of some region have survived; otherwise compare them with what clients "+
+			"have drawn. Repeat any lost setval or RESTART.",
 			strings.Join(sequences, ", ")))
 	}
 	return err

@@ -38,7 +38,7 @@ func (m *Manager) convertCleanupRows(ctx context.Context) (err error) {
 				convertCleanupRow(txn, editor, pair.Row)
 				pgerror.Raise(txn.Delete(pair.Key))
 			}
-			pgerror.Raise(m.saveAndDiscard(txn, base, editor))
+			pgerror.Raise(m.saveAndDiscard(ctx, txn, base, editor))
 		})
 	}
 	return err

@@ -25,6 +25,7 @@ func ListStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 	for _, version := range listVersions(relation) {
 		if version.Sequence != nil {
 			storage = append(storage, table.ListSequenceKeys(version.Sequence)...)
+			storage = append(storage, table.ListLimitKeys(version.OID)...)
 		}
 		for _, index := range table.NewLayout(version, regions).Indexes {
 			for _, span := range index.ListSpans() {
@@ -55,11 +56,11 @@ func (m *Manager) saveEdits(ctx context.Context, txn kv.Txn, base *schema.Catalo
 			}
 		}
 	}
-	return m.saveAndDiscard(txn, base, editor)
+	return m.saveAndDiscard(ctx, txn, base, editor)
 }
 
 // saveAndDiscard saves editor, and discards the storage that it no longer refers to.
-func (m *Manager) saveAndDiscard(txn kv.Txn, base *schema.Catalog, editor *schema.Editor) error {
+func (m *Manager) saveAndDiscard(ctx context.Context, txn kv.Txn, base *schema.Catalog, editor *schema.Editor) error {
 	var kept [][]byte
 	for _, oid := range editor.ListChanged() {
 		kept = append(kept, ListStorage(editor.GetTable(oid), m.getRegions(base))...)
@@ -76,6 +77,9 @@ func (m *Manager) saveAndDiscard(txn kv.Txn, base *schema.Catalog, editor *schem
 				return err
 			}
 		}
+	}
+	if err := table.NarrowLimits(ctx, txn, base, editor.Catalog, editor.ListChanged()); err != nil {
+		return err
 	}
 	return editor.Save(txn)
 }

@@ -161,7 +161,7 @@ func (s *statement) publishChange(change *jobspb.SchemaChange, job *jobs.Executi
 	s.recordFill()
 	s.ensurePartitions()
 	s.reportChangedRelations()
-	pgerror.Raise(s.manager.saveAndDiscard(s.Context.Txn, s.base, s.editor))
+	pgerror.Raise(s.manager.saveAndDiscard(s.Context.Ctx, s.Context.Txn, s.base, s.editor))
 	pgerror.Raise(job.Finish(s.Context.Ctx, s.Context.Txn))
 }
 
@@ -182,7 +182,7 @@ func (m *Manager) rollBackOnlineChange(ctx context.Context, txn kv.Txn, job *job
 	base := pgerror.Must(m.catalogs.LockCatalog(ctx, txn))
 	editor := base.Edit()
 	removeChange(editor, change.Table, job.GetID())
-	return m.saveAndDiscard(txn, base, editor)
+	return m.saveAndDiscard(ctx, txn, base, editor)
 }
 
 func (m *Manager) processChangeBatch(ctx context.Context, txn kv.Txn, batch *jobs.Batch) error {

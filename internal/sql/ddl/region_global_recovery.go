@@ -11,9 +11,9 @@ import (
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
 // needsRepair is set if kept rows may have been written under a lost schema. It returns the names of the sequences,
-// which it has advanced. After a failure it can be called again.
+// which it has advanced. After a failure it can be called again. loggedFenceTimes has all recoveries in the log.
 func FinishGlobalRecovery(
-	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, needsRepair bool,
+	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, loggedFenceTimes []hlc.Timestamp, needsRepair bool,
 ) (sequences []string, err error) {
 	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
 	err = m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
@@ -24,6 +24,12 @@ func FinishGlobalRecovery(
 		if editor.GetRecoveryID() == int64(fenceTime) {
 			return
 		}
+		recoveryCount := 1
+		for _, logged := range loggedFenceTimes {
+			if editor.GetRecoveryID() < int64(logged) && logged < fenceTime {
+				recoveryCount++ // The lost entries may include the call for that recovery.
+			}
+		}
 		editor.SkipLostIdentifiers(int64(fenceTime))
 		for _, relation := range editor.ListBaseTables() {
 			if needsRepair && relation.Locality.Kind != schema.Global {
@@ -32,7 +38,7 @@ func FinishGlobalRecovery(
 				editor.Put(edited)
 			}
 		}
-		m.endAllRuns(ctx, txn, editor.Catalog)
+		m.endAllRuns(ctx, txn, editor.Catalog, recoveryCount)
 	})
 	return sequences, err
 }

@@ -7,7 +7,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
-	"regionsql/internal/sql/types"
 )
 
 // createSerialRecords lets the first draws for the tables that s has given empty storage skip the other regions (S23).
@@ -41,39 +40,13 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 }
 
 // endAllRuns ends the run of each sequence, skips the values of its lost reservations, and deletes each serial record.
-func (m *Manager) endAllRuns(ctx context.Context, txn kv.Txn, catalog *schema.Catalog) {
-	isNarrow := findNarrowSequences(catalog)
+func (m *Manager) endAllRuns(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, recoveryCount int) {
+	pgerror.Raise(table.SkipLostValues(ctx, txn, catalog, recoveryCount))
 	for _, relation := range catalog.FilterTables(nil) {
-		if relation.Sequence != nil {
-			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, isNarrow[relation.OID]))
-		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {
 				pgerror.Raise(table.DeleteSerialRecord(txn, index))
 			}
 		}
 	}
-}
-
-// findNarrowSequences returns the sequences of type smallint or integer, and those that such a column owns or has in
-// its default.
-func findNarrowSequences(catalog *schema.Catalog) map[schema.OID]bool {
-	isNarrow := map[schema.OID]bool{}
-	addUse := func(sequence schema.OID, valueType types.Type) {
-		isNarrow[sequence] = isNarrow[sequence] || valueType.Is(types.Int2) || valueType.Is(types.Int4)
-	}
-	for _, relation := range catalog.FilterTables(nil) {
-		for _, column := range relation.Columns {
-			for _, sequence := range schema.ListDefaultSequences(column.Default) {
-				addUse(sequence, column.Type)
-			}
-		}
-		if sequence := relation.Sequence; sequence != nil {
-			addUse(relation.OID, sequence.Type)
-			if owner := catalog.GetTable(sequence.OwnerTable); owner != nil && owner.GetColumn(sequence.OwnerColumn) != nil {
-				addUse(relation.OID, owner.GetColumn(sequence.OwnerColumn).Type)
-			}
-		}
-	}
-	return isNarrow
 }

@@ -25,6 +25,7 @@ const (
 	searchIndex
 	regionIndex
 	RewriteIndex
+	SequenceLimitIndex
 )
 
 // A descriptor row holds the format version and a JSON document. The row at headerOID holds the

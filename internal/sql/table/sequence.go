@@ -1,16 +1,20 @@
 package table
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/router"
 	"regionsql/internal/sql/schema"
 )
 
@@ -26,12 +30,8 @@ const (
 	maxCachedSequences = 1 << 16
 	// fetchCheckInterval is how often a wait for a block reads the global group under its statement's timeouts.
 	fetchCheckInterval = 500 * time.Millisecond
-	// SkipLostValues advances a sequence by one of these distances, but by at most its remaining range divided by
-	// skippedRangeDivisor. The wide one takes 2^30 successive reservations of maxBlockSize, and is exact in a float64.
-	// A column of type integer can hold the narrow one.
-	wideSkipDistance    = 1 << 48
-	narrowSkipDistance  = 1 << 26
-	skippedRangeDivisor = 16
+	// confirmationRetryInterval separates the attempts to confirm a block that exceeds its limit.
+	confirmationRetryInterval = 100 * time.Millisecond
 )
 
 // errUnconfirmedUpdate replaces 40003, which would describe the client's transaction. That has not committed.
@@ -57,8 +57,10 @@ type Sequences struct {
 	CallPeers func(ctx context.Context, request []byte) map[kv.NodeID][]byte
 	// GetGlobalFenceTime, unless nil, identifies the latest recovery of the global group, or returns zero.
 	GetGlobalFenceTime func() hlc.Timestamp
+	// ConfirmGlobalLog, unless nil, reports whether every region has the global log through a timestamp.
+	ConfirmGlobalLog func(context.Context, hlc.Timestamp) bool
 
-	catalogs schema.Cache
+	catalogs *schema.Cache
 	store    kv.Store
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -85,6 +87,7 @@ func HaveSameValues(a, b *schema.Sequence) bool {
 type block struct {
 	next, count, generation, run int64
 	key                          cacheKey
+	confirmation                 confirmation
 }
 
 func (b block) isUsable(key cacheKey, minGeneration int64) bool {
@@ -142,16 +145,17 @@ type sequenceCache struct {
 	lastDraw    Draw
 }
 
-// blockFetch is a reservation in progress. err is valid once done is closed.
+// blockFetch is a reservation or a confirmation in progress. Its results are valid once done is closed.
 type blockFetch struct {
-	done chan struct{}
-	err  error
+	confirmation confirmation
+	done         chan struct{}
+	err          error
 }
 
 // NewSequences returns the allocator of the node that store belongs to.
-func NewSequences(store kv.Store) *Sequences {
+func NewSequences(store kv.Store, catalogs *schema.Cache) *Sequences {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Sequences{store: store, ctx: ctx, cancel: cancel, caches: map[int64]*sequenceCache{}}
+	return &Sequences{catalogs: catalogs, store: store, ctx: ctx, cancel: cancel, caches: map[int64]*sequenceCache{}}
 }
 
 // Close stops the background reservations. No other call may be in progress.
@@ -236,24 +240,6 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled})
 }
 
-// SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have had.
-// isNarrow states that its values must fit a type below bigint.
-func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, isNarrow bool) error {
-	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
-	if err != nil {
-		return err
-	}
-	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
-		stepCount := wideSkipDistance / sequence.Increment
-		if isNarrow {
-			stepCount = narrowSkipDistance / sequence.Increment
-		}
-		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
-		lastValue += stepCount * sequence.Increment
-	}
-	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled})
-}
-
 // startGeneration is WriteSequenceState, but also revokes the reserved values.
 func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition) error {
 	generation, err := readGeneration(ctx, txn, sequence)
@@ -279,6 +265,11 @@ func (s *Sequences) DrawValue(ctx context.Context, call SequenceCall) (Draw, err
 	// A recovery of the global group must apply: the blocks of earlier generations may repeat lost values.
 	var stateID, minGeneration int64
 	var previousFenceTime hlc.Timestamp
+	var waitStartedAt time.Time
+	required := confirmed
+	if call.Catalogs == nil {
+		required = provisional
+	}
 	for {
 		var relation *schema.Table
 		var generation int64
@@ -297,14 +288,23 @@ func (s *Sequences) DrawValue(ctx context.Context, call SequenceCall) (Draw, err
 		if stateID != relation.Sequence.StateID || fenceTime != previousFenceTime {
 			stateID, minGeneration, previousFenceTime = relation.Sequence.StateID, generation, fenceTime
 		}
-		draw, fetch := s.takeValue(relation, minGeneration)
+		draw, fetch := s.takeValue(relation, minGeneration, required)
 		if fetch == nil {
 			return draw, nil
 		}
-		if isDone, err := s.pollFetch(ctx, call, fetch); err != nil {
+		waitStartedAt = cmp.Or(waitStartedAt, time.Now())
+		isDone, err := s.pollFetch(ctx, call, fetch)
+		switch {
+		case !isDone || fetch.confirmation != unconfirmed:
+		case fetch.err != nil:
+			err = fetch.err
+		case time.Since(waitStartedAt) >= cmp.Or(call.Options.UnavailableTimeout, router.DefaultUnavailableTimeout):
+			err = newLimitError(relation)
+		default:
+			err = ctxtime.Sleep(ctx, confirmationRetryInterval)
+		}
+		if err != nil {
 			return Draw{}, err
-		} else if isDone && fetch.err != nil {
-			return Draw{}, fetch.err
 		}
 	}
 }
@@ -338,7 +338,7 @@ func (s *Sequences) WaitForFetch(ctx context.Context, call SequenceCall) (err er
 }
 
 // takeValue returns a value of generation or a later one, or else the fetch to wait for.
-func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *blockFetch) {
+func (s *Sequences) takeValue(relation *schema.Table, generation int64, required confirmation) (Draw, *blockFetch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := getCacheKey(relation.Sequence)
@@ -362,6 +362,8 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 	}
 	if len(cache.blocks) == 0 {
 		return Draw{}, s.startFetchLocked(relation, cache, generation)
+	} else if cache.blocks[0].confirmation < required {
+		return Draw{}, s.startConfirmationLocked(relation, cache)
 	}
 	current := &cache.blocks[0]
 	value := current.next
@@ -389,27 +391,51 @@ func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCach
 	transfer, mayTransfer := cache.newTransferRequest(relation.Sequence, generation), len(cache.blocks) == 0
 	s.fetchers.Go(func() {
 		var reserved block
-		fetch.err = s.runTransaction(s.ctx, kv.TxnOptions{}, func(txn kv.Txn) (err error) {
+		err := s.movePosition(s.ctx, relation, kv.StatementOptions{}, nil, func(txn kv.Txn) (err error) {
 			reserved, err = reserveBlock(s.ctx, txn, relation, size)
 			return err
 		})
-		var transferred []block
-		if mayTransfer && s.CallPeers != nil && pgerror.GetCode(fetch.err) == pgerrcode.SequenceGeneratorLimitExceeded {
-			transferred = s.requestTransfers(transfer)
+		var blocks []block
+		if fetch.err = err; err == nil {
+			blocks = []block{reserved}
+		} else if mayTransfer && s.CallPeers != nil && pgerror.GetCode(err) == pgerrcode.SequenceGeneratorLimitExceeded {
+			blocks = s.requestTransfers(transfer)
+		}
+		if len(blocks) > 0 {
+			fetch.confirmation, fetch.err = s.confirmBlocks(relation, blocks)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		cache.fetch = nil
-		if len(transferred) > 0 {
-			cache.blocks, fetch.err = transferred, nil
-		} else if fetch.err == nil {
-			cache.blocks = append(cache.blocks, reserved)
-			cache.blockSize = reserved.count
-			cache.lastFetched = time.Now()
+		if err == nil {
+			cache.blockSize, cache.lastFetched = reserved.count, time.Now()
 		}
-		close(fetch.done)
+		cache.finishFetch(blocks)
+		cache.blocks = append(cache.blocks, blocks...)
 	})
 	return fetch
+}
+
+// startConfirmationLocked repeats confirmBlocks for the blocks of cache, to which only a fetch adds values.
+func (s *Sequences) startConfirmationLocked(relation *schema.Table, cache *sequenceCache) *blockFetch {
+	if cache.fetch == nil {
+		fetch, blocks := &blockFetch{done: make(chan struct{})}, slices.Clone(cache.blocks)
+		cache.fetch = fetch
+		s.fetchers.Go(func() {
+			fetch.confirmation, fetch.err = s.confirmBlocks(relation, blocks)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			cache.finishFetch(cache.blocks)
+		})
+	}
+	return cache.fetch
+}
+
+func (c *sequenceCache) finishFetch(checked []block) {
+	for i := range checked {
+		checked[i].confirmation = max(checked[i].confirmation, c.fetch.confirmation)
+	}
+	close(c.fetch.done)
+	c.fetch = nil
 }
 
 // countSteps returns how many increments fit between value and the end of sequence.
@@ -436,7 +462,7 @@ func reserveBlock(ctx context.Context, txn kv.Txn, relation *schema.Table, size 
 	if err != nil {
 		return block{}, err
 	}
-	reserved := block{next, count, generation, chooseRun(sequence, state, next), getCacheKey(sequence)}
+	reserved := block{next, count, generation, chooseRun(sequence, state, next), getCacheKey(sequence), unconfirmed}
 	state = kv.NewRow(nil).AppendInt(lastValueColumn, next+(count-1)*sequence.Increment)
 	state = state.AppendInt(isCalledColumn, 1).AppendInt(runColumn, reserved.run)
 	return reserved, txn.Put(getStateKey(sequence), state, kv.AllColumns)
@@ -477,8 +503,7 @@ func (s *Sequences) SetValueIf(
 	if err != nil {
 		return err
 	}
-	return s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		txn.BeginStatement(call.Options)
+	return s.movePosition(ctx, relation, call.Options, &position, func(txn kv.Txn) error {
 		lastValue, isCalled, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait)
 		if err != nil || !canReplace(SequencePosition{lastValue, isCalled}) {
 			return err

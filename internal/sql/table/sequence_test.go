@@ -16,7 +16,9 @@ import (
 func TestSequenceAcrossNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore()
-		nodes := []*table.Sequences{table.NewSequences(store), table.NewSequences(store.NewGateway(2))}
+		nodes := []*table.Sequences{
+			table.NewSequences(store, new(schema.Cache)), table.NewSequences(store.NewGateway(2), new(schema.Cache)),
+		}
 		defer nodes[0].Close()
 		defer nodes[1].Close()
 		relation := &schema.Table{Sequence: &schema.Sequence{Increment: 1, Minimum: 1, Maximum: math.MaxInt64, Restart: 1, StateID: 1}}

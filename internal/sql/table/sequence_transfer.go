@@ -39,7 +39,7 @@ func (c *sequenceCache) newTransferRequest(sequence *schema.Sequence, generation
 func (s *Sequences) requestTransfers(request *transferRequest) (blocks []block) {
 	for _, reply := range s.CallPeers(s.ctx, codec.Append(nil, request)) {
 		if draw := new(Draw); len(reply) > 0 && codec.Decode(reply, draw) == nil {
-			blocks = append(blocks, block{draw.Value, 1, draw.generation, draw.Run, draw.key})
+			blocks = append(blocks, block{draw.Value, 1, draw.generation, draw.Run, draw.key, unconfirmed})
 		}
 	}
 	slices.SortFunc(blocks, func(a, b block) int { return a.key.compareValues(a.next, b.next) })
