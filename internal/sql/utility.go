@@ -112,7 +112,7 @@ func skipStatement(_ *Session, _ *step, command string) (completion, error) {
 
 // statementNames holds the names that do not follow from the name of the node type.
 var statementNames = map[string]string{
-	"create_trig": "CREATE TRIGGER", "composite_type": "CREATE TYPE of a composite type", "rule": "CREATE RULE",
+	"create_trig": "CREATE TRIGGER", "create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
 	"alter_tsconfiguration": "ALTER TEXT SEARCH CONFIGURATION", "alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
 	"define":           "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
 	"refresh_mat_view": "REFRESH MATERIALIZED VIEW", "create_function": "CREATE FUNCTION or PROCEDURE",

@@ -15,11 +15,9 @@ import (
 )
 
 func init() {
-	getLength := func(data string) int { return len(data) }
 	defineOperator("||(bytea, bytea) bytea", concatenateStrings)
-	Define("length(bytea) int4", adaptUnary(getLength))
-	defineSubstringFunctions("bytea", func(data string, count int) int { return min(max(count, 0), len(data)) },
-		getLength)
+	Define("length(bytea) int4", adaptUnary(countBytes))
+	defineSubstringFunctions("bytea", clampByteOffset, countBytes)
 	defineBinary("get_byte(bytea, int4) int4", adaptCheckedBinary(func(data string, index int) (int, error) {
 		if index < 0 || index >= len(data) {
 			return 0, pgerror.New(pgerrcode.ArraySubscriptError, "index %d out of valid range, 0..%d",
@@ -41,6 +39,10 @@ func init() {
 		Define(name+"(bytea) bytea", adaptUnary(func(data []byte) []byte { return computeHash(hashesByName[name](), data) }))
 	}
 }
+
+func countBytes(data string) int { return len(data) }
+
+func clampByteOffset(data string, offset int) int { return min(max(offset, 0), len(data)) }
 
 const base64BytesPerLine = 57
 

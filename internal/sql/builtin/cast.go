@@ -78,6 +78,8 @@ func findBaseCast(from, to types.Type) (Cast, CastContext) {
 		return Cast{Eval: eval}, context
 	case from.Category() == types.DateTimeCategory && to.Category() == types.DateTimeCategory:
 		return findDateTimeCast(from, to)
+	case from.IsBitString() || to.IsBitString():
+		return findBitStringCast(from, to)
 	case from.Is(types.JSONB) && (numberRanks[to.OID] > 0 || to.Is(types.Bool)):
 		return Cast{Eval: newJSONScalarCast(to)}, Explicit
 	}

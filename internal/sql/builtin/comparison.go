@@ -16,7 +16,7 @@ var comparisonOutcomes = map[string][3]int64{
 
 // comparableFamilies lists the types that compare with one another without a cast.
 var comparableFamilies = []string{integerTypes, "float4 float8", "text name", "numeric", "bpchar", "char", "bool",
-	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "anyarray", "anyenum"}
+	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "bit", "varbit", "anyarray", "anyenum"}
 
 func init() {
 	for name, outcomes := range comparisonOutcomes {
@@ -38,6 +38,9 @@ func init() {
 		})
 		if name == "=" || name == "<>" { // Transaction identifiers wrap around, so they have no order.
 			declareIn(operators, name+"(xid, xid) bool", operator)
+			defineOperator(name+"(xid, int4) bool", func(c *Context, left, right Value) (Value, error) {
+				return compare(c, left, newInt(uint32(right.Int())))
+			})
 		}
 	}
 	Define("num_nulls(any...) int4 nonstrict", func(_ *Context, arguments []Value) (Value, error) {

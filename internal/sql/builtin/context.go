@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/sql/jsonpath"
 	"regionsql/internal/sql/regex"
 	"regionsql/internal/sql/types"
 )
@@ -32,6 +33,7 @@ type Context struct {
 	alphabet  regex.Alphabet
 	patterns  map[patternKey]*regex.Pattern
 	templates map[string][]templateItem
+	jsonPaths map[string]*jsonpath.Path
 }
 
 func (c *Context) checkCancellation() error {

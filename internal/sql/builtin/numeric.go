@@ -6,11 +6,13 @@ import (
 	"regionsql/internal/sql/types"
 )
 
+var numericOperators = map[string]func(a, b Value) (Value, error){
+	"+": types.AddNumerics, "-": types.SubtractNumerics, "*": types.MultiplyNumerics,
+	"/": types.DivideNumerics, "%": types.ModuloNumerics,
+}
+
 func init() {
-	for name, operate := range map[string]func(a, b Value) (Value, error){
-		"+": types.AddNumerics, "-": types.SubtractNumerics, "*": types.MultiplyNumerics,
-		"/": types.DivideNumerics, "%": types.ModuloNumerics,
-	} {
+	for name, operate := range numericOperators {
 		defineOperator(name+"(numeric, numeric) numeric", func(_ *Context, a, b Value) (Value, error) {
 			return operate(a, b)
 		})

@@ -122,8 +122,12 @@ func defineSubstringFunctions(typeName string, getOffset func(text string, count
 		}
 		return types.NewString(text[getOffset(text, skipped):]), nil
 	}
-	Define(expand("substr substring(T, int4) T"), getSubstring)
-	Define(expand("substr substring(T, int4, int4) T"), getSubstring)
+	isBitString, names := typeName == "bit", "substring"
+	if !isBitString {
+		names += " substr"
+	}
+	Define(expand(names+"(T, int4) T"), getSubstring)
+	Define(expand(names+"(T, int4, int4) T"), getSubstring)
 	overlay := func(_ *Context, arguments []Value) (Value, error) {
 		text, replacement, kept := arguments[0].Text(), arguments[1].Text(), int(arguments[2].Int()-1)
 		if kept < 0 {
@@ -139,7 +143,7 @@ func defineSubstringFunctions(typeName string, getOffset func(text string, count
 	Define(expand("overlay(T, T, int4) T"), overlay)
 	Define(expand("overlay(T, T, int4, int4) T"), overlay)
 	findPosition := adaptBinary(func(text, substring string) int {
-		if offset := strings.Index(text, substring); offset >= 0 {
+		if offset := strings.Index(text, substring); offset >= 0 && (text != "" || !isBitString) {
 			return getLength(text[:offset]) + 1
 		}
 		return 0

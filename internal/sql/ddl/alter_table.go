@@ -172,9 +172,10 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 		pg_query.AlterTableType_AT_ClusterOn,
 		pg_query.AlterTableType_AT_DropCluster, pg_query.AlterTableType_AT_DropOids:
 		// Likewise.
-	case pg_query.AlterTableType_AT_EnableRowSecurity, pg_query.AlterTableType_AT_DisableRowSecurity,
-		pg_query.AlterTableType_AT_ForceRowSecurity, pg_query.AlterTableType_AT_NoForceRowSecurity:
-		rejectIf(true, "ROW LEVEL SECURITY")
+	case pg_query.AlterTableType_AT_EnableRowSecurity, pg_query.AlterTableType_AT_DisableRowSecurity:
+		b.table.RowSecurity.IsEnabled = command.Subtype == pg_query.AlterTableType_AT_EnableRowSecurity
+	case pg_query.AlterTableType_AT_ForceRowSecurity, pg_query.AlterTableType_AT_NoForceRowSecurity:
+		b.table.RowSecurity.IsForced = command.Subtype == pg_query.AlterTableType_AT_ForceRowSecurity
 	case pg_query.AlterTableType_AT_ReplicaIdentity:
 		rejectIf(true, "REPLICA IDENTITY")
 	default:

@@ -171,6 +171,8 @@ func formatTypedLiteral(text string, t types.Type) string {
 	name := t.GetQualifiedName()
 	if strings.TrimSuffix(name, "[]") == "character" {
 		name = strings.Replace(name, "character", "bpchar", 1)
+	} else if strings.TrimSuffix(name, "[]") == "bit" { // Likewise.
+		name = strings.Replace(name, "bit", `"bit"`, 1)
 	}
 	return types.QuoteLiteral(text) + "::" + name
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxEnumLabels = 10_000
-	// rankInterval leaves room for 40 successive insertions between two labels.
+	// rankInterval leaves room for 40 successive insertions between two labels. A further one renumbers the labels.
 	rankInterval = 1 << 40
 )
 
@@ -58,8 +58,9 @@ func (s *statement) insertLabel(enum *schema.UserType, index int, text string) {
 	default:
 		label.Rank = (labels[index-1].Rank + labels[index].Rank) >> 1
 		if gap = label.Rank - labels[index-1].Rank; gap == 0 {
-			fail(pgerrcode.ProgramLimitExceeded, `no further label fits between "%s" and "%s"`,
-				labels[index-1].Text, labels[index].Text)
+			s.renumberLabels(enum)
+			s.insertLabel(enum, index, text)
+			return
 		}
 	}
 	// Rows may have the rank of a label that a recovery of the global group has lost (S21).
@@ -67,7 +68,7 @@ func (s *statement) insertLabel(enum *schema.UserType, index int, text string) {
 	enum.Labels = slices.Insert(enum.Labels, index, label)
 }
 
-// alterEnum implements ADD VALUE and RENAME VALUE. Neither changes a stored value.
+// alterEnum implements ADD VALUE and RENAME VALUE.
 func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 	descriptor := s.resolveOwnedType(alter.TypeName, pg_query.ObjectType_OBJECT_TYPE)
 	enum, isUserType := descriptor.(*schema.UserType)
@@ -79,7 +80,7 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 	}) {
 		return
 	}
-	updateDescriptor(s, enum, func(e *schema.UserType) {
+	altered := updateDescriptor(s, enum, func(e *schema.UserType) {
 		switch {
 		case alter.OldVal != "":
 			e.Labels[s.resolveLabel(enum, alter.OldVal)].Text = alter.NewVal
@@ -92,6 +93,9 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 			s.insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor), alter.NewVal)
 		}
 	})
+	if alter.OldVal == "" && len(enum.Labels) > 0 && !slices.Contains(altered.Labels, enum.Labels[0]) {
+		s.rewriteEnumUsers(enum.OID)
+	}
 }
 
 // renameLabelInExpressions rewrites the literals that are cast to enumType. Stored text does not

@@ -127,8 +127,10 @@ func (s *statement) setRoleOptions(role *schema.Role, options map[string]*pg_que
 			rejectIf(formatArgument(argument) != "-1", "CONNECTION LIMIT")
 		case "validUntil":
 			rejectIf(formatArgument(argument) != "infinity", "VALID UNTIL")
-		case "isreplication", "bypassrls":
-			rejectIf(isOn, "the role attribute %s", strings.ToUpper(strings.TrimPrefix(name, "is")))
+		case "bypassrls":
+			setAttribute(&role.BypassesRowSecurity, false)
+		case "isreplication":
+			rejectIf(isOn, "the role attribute REPLICATION")
 		}
 	}
 	if role.OID == schema.RootRoleOID && !(role.Superuser && role.CanLogin) {

@@ -30,8 +30,8 @@ type insertion struct {
 	hasConstantRegion bool
 	// conflict is nil without ON CONFLICT.
 	conflict *conflictClause
-	// firstSlot is where RETURNING reads the row.
-	firstSlot int
+	// RETURNING reads the row at firstSlot, and its system column xmax at xmaxSlot.
+	firstSlot, xmaxSlot int
 	// runLocal holds the insertRun.
 	runLocal int
 }
@@ -66,6 +66,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 		}
 	}
 	n.findFreshKeys()
+	n.xmaxSlot = scope.AddSystemColumn("xmax", types.XID)
 	mutation := &plan.Mutation{Operation: n}
 	mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList)
 	requireSelectIfRead(scope, w.table, n.firstSlot, mutation.Returning)
@@ -245,6 +246,9 @@ func (n *insertion) addRow(scope *plan.Scope, ordinals []int, values []exec.Expr
 			}
 		}
 		row[ordinal] = n.defaults[ordinal]
+	}
+	if scope.IsDeniedByRowSecurity(n.table) {
+		row[0] = scope.NewDeniedValue(n.table, n.table.Columns[0].Type)
 	}
 	n.rows = append(n.rows, row)
 	return nil

@@ -94,10 +94,19 @@ func (n *insertion) insertRow(run *insertRun, row []types.Value, origins keyOrig
 	if err := run.write(rowChange{newRow: row, origins: n.confirmOrigins(run.batch, origins)}); err != nil {
 		return err
 	}
-	if err := run.emitRow(row, n.firstSlot, emit); err != nil {
+	if err := n.emitNewRow(&run.rowWriter, row, emit); err != nil {
 		return err
 	}
 	return run.flushIfFull()
+}
+
+// In the RETURNING list of an upsert, clients tell the inserted rows from the updated ones by xmax = 0. PostgreSQL
+// gives the latter the transaction's identifier; updatedXmax is the lowest one.
+var insertedXmax, updatedXmax = types.NewInt(0), types.NewInt(3)
+
+func (n *insertion) emitNewRow(w *rowWriter, row []types.Value, emit func() error) error {
+	w.state.Slots[n.xmaxSlot] = insertedXmax
+	return w.emitRow(row, n.firstSlot, emit)
 }
 
 func (n *insertion) advanceInBatches(run *insertRun, emit func() error) (isDone bool, err error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -271,8 +270,7 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 		}
 		violationCount := len(c.Violations)
 		for ordinal, column := range c.table.Columns {
-			formatLabel := func() { formatValue(c.state, column.Type, row[ordinal]) }
-			if column.Type.Contains(types.Type.IsEnum) && pgerror.Catch(formatLabel) != nil {
+			if types.HasUnknownLabel(column.Type, row[ordinal]) {
 				c.addViolation(pair.Key, `has a lost enum label in column "%s"`, column.Name)
 			} else if exceedsType(column.Type, row[ordinal]) {
 				c.addViolation(pair.Key, `exceeds the type %s in column "%s"`, column.Type, column.Name)

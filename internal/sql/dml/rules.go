@@ -108,7 +108,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
 	r.generatedInputs = map[int][]int{}
 	r.schemaVersion = scope.Environment.Catalog.Version
-	r.isReadable = scope.Environment.Catalog.HasPrivilege(scope.Environment.User, target, schema.Select)
+	r.isReadable = scope.Environment.Catalog.CanSelectRows(scope.Environment.User, target)
 	for ordinal, column := range target.Columns {
 		if column.NotNull {
 			r.notNull = append(r.notNull, ordinal)

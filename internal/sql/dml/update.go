@@ -55,7 +55,7 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if source.IsTargetRead() {
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
-	if len(m.assignments) > 0 && !m.hasTriggers() {
+	if len(m.assignments) > 0 && !m.hasTriggers() && !scope.IsDeniedByRowSecurity(w.table) {
 		if err := m.compileEscrow(scope, source, len(statement.FromClause) > 0, mutation.Returning); err != nil {
 			return nil, err
 		}

@@ -345,7 +345,7 @@ func (n *insertion) upsertRow(b *rowWriter, row []types.Value, origins keyOrigin
 	if err := b.writeCompleted(rowChange{newRow: row, origins: n.confirmOrigins(b.batch, origins)}); err != nil {
 		return err
 	}
-	return b.emitRow(row, n.firstSlot, emit)
+	return n.emitNewRow(b, row, emit)
 }
 
 func (n *insertion) updateConflictingRow(b *rowWriter, primaryKey []byte, excluded []types.Value, emit func() error) error {
@@ -369,5 +369,6 @@ func (n *insertion) updateConflictingRow(b *rowWriter, primaryKey []byte, exclud
 		}
 	}
 	b.getEntry(primaryKey).stored = nil
+	s.Slots[n.xmaxSlot] = updatedXmax
 	return b.updateRow(c.assignments, n.firstSlot, true, emit)
 }

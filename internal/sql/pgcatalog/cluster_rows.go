@@ -32,7 +32,8 @@ func listSettings(settings map[string]string) []string {
 
 func (s *rowSet) addRole(role *schema.Role) row {
 	return s.add("oid", role.OID, "rolname", role.Name, "rolsuper", role.Superuser, "rolinherit", role.Inherit,
-		"rolcanlogin", role.CanLogin, "rolcreaterole", role.CanCreateRole, "rolcreatedb", role.CanCreateDatabase)
+		"rolcanlogin", role.CanLogin, "rolcreaterole", role.CanCreateRole, "rolcreatedb", role.CanCreateDatabase,
+		"rolbypassrls", role.BypassesRowSecurity)
 }
 
 func addRoles(s *rowSet) {

@@ -24,7 +24,7 @@ var (
 	regclassLiteral = regexp.MustCompile(identifierPattern + `|` + stringPattern + `(?:::(?:pg_catalog\.)?regclass\[?)?`)
 	stringLiteral   = regexp.MustCompile(`^E?` + stringPattern + `$`)
 	// primaryOutline matches the outline of a constant, name or call, with an optional cast.
-	primaryOutline = regexp.MustCompile(`^[\w.]*(\(\)|\[\])?(::[a-z\d_. ()\[\]]+)*$`)
+	primaryOutline = regexp.MustCompile(`^[\w.]*(\(\)|\[\])?(::[a-z\d_. ()\[\]]*)*$`)
 )
 
 // getOutline removes from expression its quoted tokens and whatever brackets enclose.
@@ -214,8 +214,11 @@ func (s snapshot) formatType(oid types.OID, modifier types.Value) string {
 	switch {
 	case oid == 0:
 		return "-"
+	case t.Definition != nil:
 	case modifier.Int() < 0 && (t.Is(types.BPChar) || t.Element().Is(types.BPChar)):
 		return strings.Replace(t.String(), "character", "bpchar", 1)
+	case modifier.Int() < 0 && (t.Is(types.Bit) || t.Element().Is(types.Bit)):
+		return strings.Replace(t.String(), "bit", `"bit"`, 1)
 	}
 	return s.getTypeName(t)
 }

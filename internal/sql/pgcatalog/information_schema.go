@@ -102,6 +102,8 @@ func (r row) setDataType(t types.Type) {
 	switch length, hasLength := t.MaxLength(); {
 	case t.Definition != nil:
 		r.set("data_type", chooseValue(t.IsArray() && !t.IsDomain(), "ARRAY", "USER-DEFINED"))
+	case t.IsBitString() && t.Modifier > 0:
+		r.set("character_maximum_length", t.Modifier)
 	case hasLength:
 		r.set("character_maximum_length", length, "character_octet_length", 4*length)
 	case t.Is(types.Text) || t.Is(types.Varchar):

@@ -71,6 +71,14 @@ func init() {
 		}
 		return items
 	})
+	for _, argument := range []string{"text", "oid"} {
+		builtin.Define("row_security_active("+argument+") bool stable", func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+			s := getSnapshot(c)
+			oid, err := s.resolveArgument(types.RegClass, arguments[0])
+			table := s.Catalog.GetTable(oid)
+			return types.NewBool(table != nil && s.Catalog.IsDeniedByRowSecurity(s.User, table)), err
+		})
+	}
 	for names, objectType := range map[string]types.Type{
 		"has_table_privilege has_sequence_privilege has_any_column_privilege": types.RegClass,
 		"has_type_privilege":   types.RegType,

@@ -13,7 +13,7 @@ const (
 		"JOIN pg_catalog.pg_index ON indexrelid = c.oid, pg_catalog.pg_class t WHERE t.oid = indrelid"
 )
 
-// statisticsViews have "*" in name for all, sys or user. A counter whose name starts with last_ is a time.
+// statisticsViews have "*" in name for all, sys or user.
 var statisticsViews = []struct{ name, names, rows, counters string }{
 	{"pg_stat_*_tables", tableNames, tableRows, `seq_scan seq_tup_read idx_scan idx_tup_fetch n_tup_ins n_tup_upd
 		n_tup_del n_tup_hot_upd n_live_tup n_dead_tup n_mod_since_analyze n_ins_since_vacuum last_vacuum
@@ -30,13 +30,28 @@ var statisticsScopes = []struct{ name, condition string }{
 	{"user", "nspname NOT IN ('pg_catalog', 'information_schema')"},
 }
 
-func addStatisticsViews() {
-	for _, view := range statisticsViews {
-		query := "SELECT " + view.names
-		for counter := range strings.FieldsSeq(view.counters) {
-			typeName := chooseValue(strings.HasPrefix(counter, "last_"), "timestamptz", "int8")
-			query += ", NULL::" + typeName + " AS " + counter
+const databaseCounters = `xact_commit xact_rollback blks_read blks_hit tup_returned tup_fetched tup_inserted tup_updated
+	tup_deleted conflicts temp_files temp_bytes deadlocks checksum_failures checksum_last_failure blk_read_time blk_write_time
+	session_time active_time idle_in_transaction_time sessions sessions_abandoned sessions_fatal sessions_killed stats_reset`
+
+// formatCounters returns the items of a select list, each after a comma.
+func formatCounters(counters string) (items string) {
+	for counter := range strings.FieldsSeq(counters) {
+		typeName := chooseValue(strings.HasSuffix(counter, "_time"), "float8", "int8")
+		if strings.Contains(counter, "last_") || counter == "stats_reset" {
+			typeName = "timestamptz"
 		}
+		items += ", NULL::" + typeName + " AS " + counter
+	}
+	return items
+}
+
+func addStatisticsViews() {
+	addRelation(catalogNamespace+".pg_stat_database", "").Query = `SELECT oid AS datid, datname,
+		(SELECT count(*)::int4 FROM pg_catalog.pg_stat_activity a WHERE a.datid = d.oid) AS numbackends` +
+		formatCounters(databaseCounters) + " FROM pg_catalog.pg_database d"
+	for _, view := range statisticsViews {
+		query := "SELECT " + view.names + formatCounters(view.counters)
 		for _, scope := range statisticsScopes {
 			name := catalogNamespace + "." + strings.Replace(view.name, "*", scope.name, 1)
 			addRelation(name, "").Query = query + view.rows + " AND " + scope.condition

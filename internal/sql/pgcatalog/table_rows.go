@@ -34,7 +34,8 @@ func addClasses(s *rowSet) {
 			"reloptions", s.listStorageOptions(table), "relacl", chooseValue(table.Kind == schema.CompositeKind, types.Null, s.listACL(table)),
 			"reltype", chooseValue(table.Kind == schema.SequenceKind, 0, schema.GetRowTypeOID(table.OID)))
 		if table.Kind == schema.TableKind {
-			class.set("relam", heapMethodOID, "relreplident", "d")
+			class.set("relam", heapMethodOID, "relreplident", "d",
+				"relrowsecurity", table.RowSecurity.IsEnabled, "relforcerowsecurity", table.RowSecurity.IsForced)
 			class.set("reltuples", types.NewFloat(float64(float32(s.session.EstimateRowCount(table.OID)))))
 		}
 		for _, index := range indexes {

@@ -18,6 +18,9 @@ var systemViews = []struct{ name, query string }{
 		seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
 		seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, last_value` + classesWithNamespaces + `
 		JOIN pg_catalog.pg_sequence ON seqrelid = c.oid LEFT JOIN regionsql.sequence_values ON sequence_id = c.oid`},
+	{"pg_catalog.pg_group", `SELECT rolname AS groname, oid AS grosysid,
+		ARRAY(SELECT member FROM pg_catalog.pg_auth_members WHERE roleid = r.oid) AS grolist
+		FROM pg_catalog.pg_roles r WHERE NOT rolcanlogin`},
 	{"pg_catalog.pg_shadow", `SELECT usename, usesysid, usecreatedb, usesuper, userepl, usebypassrls,
 		rolpassword AS passwd, valuntil, useconfig FROM pg_catalog.pg_user JOIN pg_catalog.pg_authid ON oid = usesysid`},
 	{"pg_catalog.pg_user",

@@ -280,6 +280,9 @@ func (s *Scope) declareParameters(parameterTypes []types.Type) {
 
 func (c *compiler) finishParameters() {
 	for i, t := range c.statement.ParameterTypes {
+		if t.Contains(types.Type.IsEnum) {
+			c.requireCurrentLabels(i, t)
+		}
 		if !t.Is(types.Unknown) {
 			continue
 		}

@@ -145,7 +145,7 @@ func bindConstant(constant *pg_query.A_Const) exec.Expr {
 		}
 		return exec.NewConstant(types.Numeric, pgerror.Must(types.ParseText(nil, types.Numeric, value.Fval.Fval)))
 	case *pg_query.A_Const_Bsval:
-		pgerror.Raise(pgerror.Unsupported("type bit"))
+		return exec.NewConstant(types.Bit, pgerror.Must(types.ParseText(nil, types.Bit, value.Bsval.Bsval)))
 	}
 	return newUntypedNull()
 }

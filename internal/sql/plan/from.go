@@ -208,6 +208,9 @@ func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (from
 			source.lock = policy
 		}
 	}
+	if s.IsDeniedByRowSecurity(relation) {
+		return fromItem{newGraph(s.newDeniedSource(source), source.slots, dependencies{}), []*rangeItem{item}}, source
+	}
 	return fromItem{newGraph(source, source.slots, dependencies{}), []*rangeItem{item}}, source
 }
 

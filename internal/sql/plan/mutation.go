@@ -119,6 +119,13 @@ func (s *Scope) AddRowAt(relation *schema.Table, alias string, firstSlot int) {
 	s.items = append(s.items, s.newTableItem(relation, alias, firstSlot))
 }
 
+// AddSystemColumn gives the latest row of s a column that * omits. The caller fills its slot.
+func (s *Scope) AddSystemColumn(name string, t types.Type) (slot int) {
+	slot = s.allocateSlots(1)
+	s.items[len(s.items)-1].systemColumn = column{name: name, value: newNamedRef(t, slot, name)}
+	return slot
+}
+
 // CompileExpression compiles a scalar expression. An untyped literal or parameter stays Unknown.
 func (s *Scope) CompileExpression(node *pg_query.Node) (exec.Expr, error) {
 	return catchError(func() exec.Expr { return s.inClause("this clause", 0).bindExpression(node) })

@@ -73,6 +73,8 @@ type rangeItem struct {
 	columns  []column
 	// tableOID is the value of the system column tableoid, or 0 if the item is no table.
 	tableOID uint32
+	// systemColumn is set by AddSystemColumn.
+	systemColumn column
 	// needsQualifier marks an input of a join, whose columns the join's own item offers.
 	needsQualifier bool
 	// fieldNames are the column names of a table or view, which its whole row keeps under column aliases.
@@ -211,6 +213,9 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 			}
 			found = &item.columns[i]
 		}
+	}
+	if found == nil && len(items) == 1 && items[0].systemColumn.value != nil && items[0].systemColumn.name == name {
+		return &items[0].systemColumn
 	}
 	if found == nil && name == "tableoid" && len(items) == 1 && items[0].tableOID != 0 {
 		return &column{

@@ -33,9 +33,10 @@ func (c *Catalog) WithAccessChanges(base, latest *Catalog) *Catalog {
 
 func (o *Object) hasSameAccess(other *Object) bool {
 	return o.Owner == other.Owner && o.RevokedFromOwner == other.RevokedFromOwner &&
-		slices.Equal(o.Grants, other.Grants)
+		slices.Equal(o.Grants, other.Grants) && o.RowSecurity == other.RowSecurity
 }
 
 func (o *Object) copyAccess(source *Object) {
 	o.Owner, o.RevokedFromOwner, o.Grants = source.Owner, source.RevokedFromOwner, source.Grants
+	o.RowSecurity = source.RowSecurity
 }

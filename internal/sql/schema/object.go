@@ -36,6 +36,8 @@ type Object struct {
 	Grants []Grant `json:",omitempty"`
 	// RevokedFromOwner are the privileges that Owner lacks. Owner always has all grant options.
 	RevokedFromOwner Privileges `json:",omitempty"`
+	// RowSecurity applies only to a table.
+	RowSecurity RowSecurity `json:",omitzero"`
 }
 
 // Descriptor is a *Database, *Namespace, *Table, *UserType or *Role.
@@ -88,6 +90,7 @@ func IsSystemNamespace(name string) bool {
 type Role struct {
 	Object
 	Superuser, CanLogin, CanCreateDatabase, CanCreateRole bool
+	BypassesRowSecurity                                   bool `json:",omitempty"`
 	// Inherit gives the role the privileges of the roles in MemberOf without SET ROLE.
 	Inherit bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedKey:serverKey", or "" without a password.

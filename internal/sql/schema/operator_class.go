@@ -30,7 +30,7 @@ var OperatorClasses = []OperatorClass{
 	{10032, 1991, "oidvector_ops", "oidvector", true}, {10038, 1996, "time_ops", "time", true},
 	{10044, 1994, "varchar_ops", "text", false}, {10065, 2968, "uuid_ops", "uuid", true},
 	{10069, 3522, "enum_ops", "anyenum", true}, {10088, 4033, "jsonb_ops", "jsonb", true},
-	{10034, 2994, "record_ops", "record", true},
+	{10034, 2994, "record_ops", "record", true}, {10002, 423, "bit_ops", "bit", true}, {10043, 2002, "varbit_ops", "varbit", true},
 }
 
 // FindOperatorClass returns the class name. Its OID is 0 if there is none.

@@ -163,7 +163,7 @@ func (c *Catalog) HasPrivilege(role OID, descriptor Descriptor, privileges Privi
 // views show keys, which are values of rows, only to such a role.
 func (c *Catalog) CanReadRows(role OID, table *Table) bool {
 	namespace := c.GetNamespace(table.Namespace)
-	return c.HasPrivilege(role, table, Select) && c.HasPrivilege(role, namespace, Usage) &&
+	return c.CanSelectRows(role, table) && c.HasPrivilege(role, namespace, Usage) &&
 		c.HasPrivilege(role, c.GetDatabase(namespace.Database), Connect)
 }
 

@@ -51,7 +51,9 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 		return buffer
 	}
 	switch {
-	case t.OID == JSONBOID:
+	case t.IsBitString():
+		return appendBitStringBinary(buffer, v.Text())
+	case t.OID == JSONBOID || t.OID == JSONPathOID:
 		buffer = append(buffer, jsonbVersion)
 	case t.OID == CharOID && v.Text() == "":
 		buffer = append(buffer, 0)
@@ -169,7 +171,9 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 		return NewBytes(data), nil
 	case CharOID:
 		return NewChar(data[0]), nil
-	case JSONBOID:
+	case BitOID, VarbitOID:
+		return parseBitStringBinary(t, data)
+	case JSONBOID, JSONPathOID:
 		if len(data) == 0 || data[0] != jsonbVersion {
 			return Null, newBinaryFormatError(t)
 		}

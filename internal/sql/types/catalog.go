@@ -28,6 +28,8 @@ const (
 	TimestampOID          OID = 1114
 	TimestampTZOID        OID = 1184
 	IntervalOID           OID = 1186
+	BitOID                OID = 1560
+	VarbitOID             OID = 1562
 	NumericOID            OID = 1700
 	RegProcedureOID       OID = 2202
 	RegOperOID            OID = 2203
@@ -43,6 +45,7 @@ const (
 	UUIDOID               OID = 2950
 	AnyEnumOID            OID = 3500
 	JSONBOID              OID = 3802
+	JSONPathOID           OID = 4072
 	RegNamespaceOID       OID = 4089
 	RegRoleOID            OID = 4096
 	AnyCompatibleOID      OID = 5077
@@ -76,6 +79,7 @@ var (
 	Timestamp          = newType(TimestampOID)
 	TimestampTZ        = newType(TimestampTZOID)
 	Interval           = newType(IntervalOID)
+	Bit                = newType(BitOID)
 	Numeric            = newType(NumericOID)
 	RegProcedure       = newType(RegProcedureOID)
 	RegClass           = newType(RegClassOID)
@@ -112,6 +116,7 @@ const (
 	StringCategory    Category = 'S'
 	TimespanCategory  Category = 'T'
 	UserCategory      Category = 'U'
+	BitStringCategory Category = 'V'
 	UnknownCategory   Category = 'X'
 	InternalCategory  Category = 'Z'
 )
@@ -158,6 +163,8 @@ var scalarInfos = []Info{
 	{TimestampOID, "timestamp", "timestamp without time zone", 8, DateTimeCategory, IntKind, 1115, 0, false},
 	{TimestampTZOID, "timestamptz", "timestamp with time zone", 8, DateTimeCategory, IntKind, 1185, 0, true},
 	{IntervalOID, "interval", "interval", 16, TimespanCategory, IntervalKind, 1187, 0, true},
+	{BitOID, "bit", "bit", -1, BitStringCategory, StringKind, 1561, 0, false},
+	{VarbitOID, "varbit", "bit varying", -1, BitStringCategory, StringKind, 1563, 0, true},
 	{NumericOID, "numeric", "numeric", -1, NumericCategory, NumericKind, 1231, 0, false},
 	{RegProcedureOID, "regprocedure", "regprocedure", 4, NumericCategory, IntKind, 2207, 0, false},
 	{RegOperOID, "regoper", "regoper", 4, NumericCategory, IntKind, 2208, 0, false},
@@ -173,6 +180,7 @@ var scalarInfos = []Info{
 	{UUIDOID, "uuid", "uuid", 16, UserCategory, UUIDKind, 2951, 0, false},
 	{AnyEnumOID, "anyenum", "anyenum", 4, PseudoCategory, NullKind, 0, 0, false},
 	{JSONBOID, "jsonb", "jsonb", -1, UserCategory, JSONBKind, 3807, 0, false},
+	{JSONPathOID, "jsonpath", "jsonpath", -1, UserCategory, StringKind, 4073, 0, false},
 	{RegNamespaceOID, "regnamespace", "regnamespace", 4, NumericCategory, IntKind, 4090, 0, false},
 	{RegRoleOID, "regrole", "regrole", 4, NumericCategory, IntKind, 4097, 0, false},
 	{AnyCompatibleOID, "anycompatible", "anycompatible", 4, PseudoCategory, NullKind, 0, 0, false},

@@ -34,11 +34,31 @@ func parseLabel(t Type, text string) (Value, error) {
 	return Null, pgerror.New(pgerrcode.InvalidTextRepresentation, `invalid input value for enum %s: "%s"`, t.Base(), text)
 }
 
+func findRank(labels []EnumLabel, rank int64) (index int, found bool) {
+	return slices.BinarySearchFunc(labels, rank, func(label EnumLabel, rank int64) int { return cmp.Compare(label.Rank, rank) })
+}
+
+// HasUnknownLabel reports whether v contains an enum value that the definitions in t lack.
+func HasUnknownLabel(t Type, v Value) bool {
+	if v.kind == IntKind && t.IsEnum() {
+		_, found := findRank(t.ListLabels(), v.first)
+		return !found
+	}
+	for i, child := range v.getChildren() {
+		childType := t.Element()
+		if v.kind == RecordKind && t.Record != nil && i < len(t.Record.Fields) {
+			childType = t.Record.Fields[i].Type
+		}
+		if HasUnknownLabel(childType, child) {
+			return true
+		}
+	}
+	return false
+}
+
 func appendLabel(buffer []byte, t Type, v Value) []byte {
 	labels := t.ListLabels()
-	index, found := slices.BinarySearchFunc(labels, v.first, func(label EnumLabel, rank int64) int {
-		return cmp.Compare(label.Rank, rank)
-	})
+	index, found := findRank(labels, v.first)
 	if !found {
 		pgerror.Raise(newCorruptionError("enum"))
 	}

@@ -26,6 +26,8 @@ func ApplyModifier(t Type, v Value, isExplicit bool) (Value, error) {
 		return MapArray(v, func(element Value) (Value, error) {
 			return ApplyModifier(t.Element(), element, isExplicit)
 		})
+	case t.IsBitString():
+		return applyBitLength(t, v, isExplicit)
 	case t.OID == IntervalOID:
 		return NewInterval(applyIntervalModifier(v.Interval(), t.Modifier)), nil
 	case t.Category() == DateTimeCategory && t.OID != DateOID && v.IsFiniteTimestamp():

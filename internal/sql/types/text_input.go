@@ -97,6 +97,10 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 		return NewString(text), err
 	case JSONBOID:
 		return parseJSONB(text)
+	case JSONPathOID:
+		return normalizeJSONPath(text)
+	case BitOID, VarbitOID:
+		return parseBitString(text)
 	case XIDOID:
 		if !isPlainDecimal(text) { // PostgreSQL reads octal and hexadecimal too, and takes any other text for 0.
 			return Null, pgerror.Unsupported(`the input "%s" for type xid`, text)

@@ -132,7 +132,7 @@ func (t Type) IsStorable() bool {
 
 // IsOrdered reports whether t has equality and ordering, as keys, sorting and grouping need.
 func (t Type) IsOrdered() bool {
-	return !t.Contains(func(part Type) bool { return part.OID == JSONOID || part.OID == VoidOID })
+	return !t.Contains(func(part Type) bool { return part.OID == JSONOID || part.OID == JSONPathOID || part.OID == VoidOID })
 }
 
 // modifierHeader is the offset that PostgreSQL adds to the modifiers of variable-length types.
@@ -173,6 +173,8 @@ func (t Type) String() string {
 			return fmt.Sprintf("timestamp(%d)%s", t.Modifier, name[len("timestamp"):])
 		case TimeOID:
 			return fmt.Sprintf("time(%d)%s", t.Modifier, name[len("time"):])
+		case BitOID, VarbitOID:
+			return fmt.Sprintf("%s(%d)", name, t.Modifier)
 		case IntervalOID:
 			return name + formatIntervalModifier(t.Modifier)
 		}
@@ -228,12 +230,15 @@ func encodeModifier(info *Info, modifiers []int32) (int32, error) {
 				scale, -maxNumericPrecision, maxNumericPrecision)
 		}
 		return (first<<16 | scale&0x7FF) + modifierHeader, nil
-	case VarcharOID, BPCharOID:
+	case VarcharOID, BPCharOID, BitOID, VarbitOID:
 		if first < 1 {
 			return reject("length for type %s must be at least 1", info.Name)
 		}
 		if first > maxStringLength {
 			return reject("length for type %s cannot exceed %d", info.Name, maxStringLength)
+		}
+		if info.Category == BitStringCategory {
+			return first, nil
 		}
 		return first + modifierHeader, nil
 	case TimeOID, TimestampOID, TimestampTZOID:

@@ -272,6 +272,8 @@ var typeModifiers = map[types.OID][]string{
 	types.NumericOID:     {"(5,2)", "(3)", "(18,4)", "(30,20)", "(2,-2)", "(2,4)"},
 	types.VarcharOID:     {"(1)", "(4)"},
 	types.BPCharOID:      {"(1)", "(4)"},
+	types.BitOID:         {"(1)", "(4)", "(70)"},
+	types.VarbitOID:      {"(1)", "(4)"},
 	types.TimeOID:        {"(0)", "(3)"},
 	types.TimestampOID:   {"(0)", "(3)"},
 	types.TimestampTZOID: {"(0)", "(5)"},

@@ -70,7 +70,7 @@ func readFile(t *testing.T, path string) string {
 func TestNamedTestsCallTheirFunctions(t *testing.T) {
 	sources := readTestSources(t)
 	sources["TestCallsReturnRecordedResults"] = readFile(t, "testdata/environment.txt")
-	for _, script := range []string{"extensions.sql", "operator_classes.sql"} {
+	for _, script := range []string{"composite_types.sql", "extensions.sql", "operator_classes.sql", "row_security.sql"} {
 		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/ddl/testdata/portable/"+script)
 	}
 	for _, test := range environmentTests {

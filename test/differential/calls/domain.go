@@ -102,6 +102,9 @@ func findDomain(name string, parameters []types.Type, index int) func(*generator
 		}
 		return generateDateTemplate
 	}
+	if strings.HasPrefix(name, "jsonb_path_") && index == 2 {
+		return pickFromWords(`{"a":1,"b":"a"} {"a":"a","b":[1,2]} {"a":[1,"a"],"b":{"a":null}} {"a":2.5,"b":true} {"a":0} []`)
+	}
 	if name == "format" && parameters[index].Category() == types.NumericCategory {
 		return pickFromWords("0 3 -4 12") // It may be a width.
 	}

@@ -29,6 +29,8 @@ var environmentTests = []struct{ testName, functions string }{
 		transaction_timestamp user version`},
 	{"TestScripts/extensions.sql", "gen_random_bytes gen_salt uuid_generate_v1 uuid_generate_v1mc"},
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
+	{"TestScripts/composite_types.sql", "has_type_privilege"},
+	{"TestScripts/row_security.sql", "row_security_active"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
 	{"TestFunctionsThatPostgresLacks", "name_subscript uuid_generate_v4 uuidv4 uuidv7"},
 	{"TestQueryIsShippedToItsRows", "gateway_region"},

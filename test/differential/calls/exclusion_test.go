@@ -59,6 +59,11 @@ func findExclusion(name string, c comparison) string {
 	if matches(`^json( #>|_extract_path)`, name) && matches(`[,{] ?\(?'?-\d`, c.query) && equalsResultOfJSONB(c) {
 		return "PostgreSQL counts a negative index in a json path from the end of another array at the same depth"
 	}
+	// Type name truncates the two texts differently.
+	if removePunctuation := strings.NewReplacer("(", "", ")", "", "'", "").Replace; matches(` jsonpath$|^array constructor$`, name) &&
+		matches(`jsonpath`, c.query) && strings.HasPrefix(removePunctuation(c.expected.result), removePunctuation(c.actual.result)) {
+		return "PostgreSQL prints a jsonpath without parentheses that its meaning needs"
+	}
 	for _, exclusion := range exclusions {
 		isSelected := matches(exclusion.name, name) && matches(exclusion.query, c.query)
 		if isSelected && matches(exclusion.expected, c.expected.result, c.expected.message) &&

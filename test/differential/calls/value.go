@@ -21,7 +21,7 @@ var (
 	elementTypes = append(lookupTypes(`int4 int4 int4 text text text int2 int8 numeric float4 float8 bool varchar
 		bpchar bytea uuid date time timestamp timestamptz interval json jsonb`), moodType)
 	castTypes = append(lookupTypes(`int2 int4 int8 numeric float4 float8 bool text varchar bpchar char name bytea uuid
-		date time timestamp timestamptz interval json jsonb oid xid int2vector oidvector
+		date time timestamp timestamptz interval json jsonb jsonpath bit varbit oid xid int2vector oidvector
 		int2[] int4[] int8[] numeric[] float8[] text[] varchar[] bool[] jsonb[] date[] oid[]`), moodType, pairType)
 )
 
@@ -41,8 +41,8 @@ func getArrayType(element types.Type) types.Type {
 }
 
 func formatTypeName(t types.Type) string {
-	if t.Is(types.Char) {
-		return `"char"`
+	if t.Is(types.Char) || t.Is(types.Bit) { // Without quotes, these names imply a length of 1.
+		return `"` + t.Name() + `"`
 	}
 	if element, isArray := strings.CutPrefix(t.Name(), "_"); isArray {
 		return element + "[]"
@@ -96,6 +96,13 @@ func (g *generator) generateText(t types.Type) string {
 		return g.generateInterval()
 	case types.JSONOID, types.JSONBOID:
 		return pick(g, "", "", " ") + g.generateJSON(t, 3)
+	case types.JSONPathOID:
+		return g.generateJSONPath()
+	case types.BitOID, types.VarbitOID:
+		if g.drawOneIn(8) {
+			return g.pickWord("x Xf x0A b101")
+		}
+		return generateList(pick(g, 0, 1, 4, 4, 4, 4, 8, 9, 32, 33, 64), "", func() string { return g.pickWord("0 1") })
 	case types.Int2VectorOID, types.OidVectorOID:
 		return generateList(g.IntN(4), " ", func() string { return g.pickWord("0 1 2 32767") })
 	case pairType.OID:

@@ -27,10 +27,10 @@ SELECT public.pgp_sym_encrypt('a', 'b');
 --> ERROR 0A000: function pgp_sym_encrypt(unknown, unknown) is not supported
 SELECT gen_salt('des');
 --> ERROR 0A000: salt algorithm "des" is not supported
-SELECT * FROM pg_replication_slots;
---> ERROR 0A000: the system relation pg_catalog.pg_replication_slots is not supported
-ALTER TABLE t ENABLE ROW LEVEL SECURITY;
---> ERROR 0A000: ROW LEVEL SECURITY is not supported
+SELECT * FROM pg_stat_bgwriter;
+--> ERROR 0A000: the system relation pg_catalog.pg_stat_bgwriter is not supported
+CREATE POLICY visible ON t USING (true);
+--> ERROR 0A000: CREATE POLICY is not supported
 GRANT SELECT (id) ON t TO PUBLIC;
 --> ERROR 0A000: a column privilege is not supported
 DROP FUNCTION f;

@@ -9,8 +9,6 @@ SELECT to_tsvector('english', 'a'::text);
 --> ERROR 0A000: function to_tsvector(unknown, text) is not supported
 SELECT 'ab'::bytea LIKE 'a%';
 --> ERROR 0A000: operator bytea ~~ unknown is not supported
-SELECT '{}'::jsonb @? '$.a';
---> ERROR 0A000: operator jsonb @? unknown is not supported
 SELECT '{}'::int4multirange;
 --> ERROR 0A000: type int4multirange is not supported
 CREATE TABLE imports (id serial);
