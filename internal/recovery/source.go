@@ -34,6 +34,8 @@ type Source struct {
 	Node kv.NodeID
 	// CompleteThrough is the timestamp through which the source has every commit.
 	CompleteThrough hlc.Timestamp
+	// UnappliedVoter, unless zero, has entries that it applies after the fence, which may give the group a later source.
+	UnappliedVoter kv.NodeID
 
 	// replay and segments are set for ReplayedLog.
 	replay   host.ReplayOptions
@@ -142,6 +144,11 @@ func (nodes survey) findLongestSource(group *topology.Group) Source {
 	for _, source := range nodes.listReplays(group, hlc.MaxTimestamp) {
 		if source.lastIndex > longest.lastIndex && source.CompleteThrough >= flushed {
 			longest = source
+		}
+	}
+	for _, node := range nodes.selectLatestVoters(group.ID) {
+		if replica := node.Replicas[group.ID]; replica.LastIndex > replica.AppliedIndex {
+			longest.UnappliedVoter = node.ID
 		}
 	}
 	return longest

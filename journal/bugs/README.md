@@ -413,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A running group misled the recovery of its region](running-group-misleads-recovery.md) | An excluded survivor hid a partial commit; a new group prevented the common timestamp |
 | [A foreign key was validated by parent rows that a recovery discarded](foreign-key-validated-by-lost-parents.md) | The publication waits for the export of the parents |
 | [A stalled frontier made checkpoints grow without limit](stalled-frontier-keeps-outcomes.md) | Early watermarks |
+| [A plan called rows lost that a surviving voter had in its log](unapplied-entries-of-a-survivor.md) | The plan names that voter |
 | [A repeated recovery certified zero loss that its first run had doubted](repeated-recovery-certifies-loss.md) | The recovery point keeps the frontier. A witness that has started without a proof of its disk counts as missing |
 | [A group without witnessed logs was recovered as empty](group-without-witnesses-taken-for-empty.md) | A refusal below the logged frontier |
 | [A schema change outlasted a cut again, and stored a row's values in every region](first-test-of-jobs.md) | A rollback after a minute; redacted errors |

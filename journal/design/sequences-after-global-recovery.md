@@ -52,6 +52,18 @@ never returns. The limit is the intersection of those ranges, which also covers 
 
 With an increment of 1, `bigint` values stay below 2^53, and so exact in JavaScript, for 31 recoveries.
 
+## Cost
+
+Five simulated regions of one node, on a machine that other work shared. Three alternating runs of 4aa54c8d and 5a9374f3; each figure is a run's median of three calls, in ms.
+
+| Statement | Before | After |
+| --- | --- | --- |
+| `CREATE SEQUENCE` | 540, 540, 540 | 539, 540, 560 |
+| First `nextval` | 260, 261, 261 | 260, 261, 261 |
+| 100,000 calls of `nextval` | 1,335, 1,383, 1,356 | 1,393, 1,318, 1,452 |
+| `setval` | 765, 754, 764 | 763, 760, 784 |
+| `nextval` with `MAXVALUE 10` | 261, 261, 260 | 423, 422, 442 |
+
 ## What has no fix
 
 The confirmation waits up to a second for every reachable node, but requires only one of each region. A node that was down meanwhile can be the only survivor. The argument above
