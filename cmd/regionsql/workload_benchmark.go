@@ -43,7 +43,7 @@ func newBenchmarkCommand() *cobra.Command {
 	flags.StringArrayVar(&config.Cluster.NodeArguments, "node-flag", nil, "further flag of each node's start command")
 	flags.BoolVar(&config.Cluster.UsesTLS, "tls", false, "encrypt all connections; needs --systems regionsql")
 	zoneRoundTrip := flags.Duration("zone-round-trip", 0,
-		"round trip between the nodes of a region, such as 1ms; needs --systems regionsql")
+		"round trip between the zones of a region, such as 1ms; needs --systems regionsql")
 	addLeaderRoutedFlag(command, &config.Mix)
 	designName := new(string)
 	addDesignFlag(command, designName)

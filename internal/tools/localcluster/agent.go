@@ -75,8 +75,8 @@ func (a *Agent) applyState() error {
 	}
 	if a.Network != nil {
 		a.Network.SetRoutes(s.buildRoutes(node))
-	} else if a.Network, err = shaper.New(a.id, s.buildRoutes(node), s.Seed, a.scheduler); err != nil {
-		return err
+	} else {
+		a.Network = shaper.New(a.id, s.buildRoutes(node), s.Seed, a.scheduler)
 	}
 	a.clock.SetSkew(node.Skew)
 	a.diskFull.Store(node.DiskFull)
@@ -89,7 +89,10 @@ func (s *state) buildRoutes(from *nodeState) shaper.Routes {
 	routes.ResetCount, routes.BlackholeCount = from.ResetCount, from.BlackholeCount
 	for _, to := range s.Nodes {
 		routes.Nodes[to.Address] = to.ID
-		conditions := link.Conditions{Delay: s.Topology.GetRoundTrip(from.Region, to.Region) / 2, Blocked: from.Blocked[to.ID]}
+		conditions := link.Conditions{Blocked: from.Blocked[to.ID]}
+		if from.Region != to.Region || from.Zone != to.Zone {
+			conditions.Delay = s.Topology.GetRoundTrip(from.Region, to.Region) / 2
+		}
 		if from.Region != to.Region {
 			conditions.Loss = s.PacketLossPercent / 100
 		}

@@ -19,7 +19,7 @@ type Topology struct {
 	PrimaryRegion string   `json:"primary_region"`
 	Regions       []string `json:"regions"`
 	// RoundTripsMS holds each pair of regions in either order. A region paired with itself sets
-	// the round trip inside it.
+	// the round trip between its zones.
 	RoundTripsMS map[string]map[string]float64 `json:"rtt_ms"`
 }
 
@@ -60,7 +60,7 @@ func LoadTopology(path string) (Topology, error) {
 	return topology, nil
 }
 
-// SetZoneRoundTrip sets the round trip between the nodes of each region.
+// SetZoneRoundTrip sets the round trip between the zones of each region.
 func (t *Topology) SetZoneRoundTrip(roundTrip time.Duration) {
 	*t = t.normalize()
 	for _, region := range t.Regions {
@@ -68,7 +68,7 @@ func (t *Topology) SetZoneRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// GetRoundTrip returns the round trip between two regions, or inside one.
+// GetRoundTrip returns the round trip between two regions, or between the zones of one.
 func (t Topology) GetRoundTrip(first, second string) time.Duration {
 	milliseconds, _ := t.findRoundTripMS(first, second)
 	return time.Duration(milliseconds * float64(time.Millisecond))

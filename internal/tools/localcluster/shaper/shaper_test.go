@@ -19,14 +19,12 @@ import (
 // changes the conditions of the direction from 2 to 1.
 func connectPair(t *testing.T, conditions link.Conditions) (dialed, accepted net.Conn, setConditions func(link.Conditions)) {
 	scheduler := eventlooptest.NewScheduler(t, 1)
-	second, err := New(2, Routes{Conditions: []link.Conditions{1: conditions}}, 1, scheduler)
-	testutil.RequireNoError(t, err)
+	second := New(2, Routes{Conditions: []link.Conditions{1: conditions}}, 1, scheduler)
 	listener, err := second.Listen("127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	address := listener.Addr().String()
-	first, err := New(1, Routes{Nodes: map[string]int{address: 2}, Conditions: []link.Conditions{2: conditions}}, 1, scheduler)
-	testutil.RequireNoError(t, err)
+	first := New(1, Routes{Nodes: map[string]int{address: 2}, Conditions: []link.Conditions{2: conditions}}, 1, scheduler)
 	dialed, err = first.Dial(t.Context(), address)
 	testutil.RequireNoError(t, err)
 	accepted, err = listener.Accept()
@@ -62,7 +60,7 @@ func TestBothDirectionsAreDelayed(t *testing.T) {
 func TestStreamIsIntactAndEndsAfterItsData(t *testing.T) {
 	data := make([]byte, 3*link.WindowBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, conditions := range []link.Conditions{{}, {Delay: time.Millisecond, Loss: 0.05}} {
+	for _, conditions := range []link.Conditions{{}, {Delay: time.Millisecond}, {Delay: time.Millisecond, Loss: 0.05}, {Delay: shortDelay}} {
 		dialed, accepted, _ := connectPair(t, conditions)
 		go func() {
 			_, _ = io.Copy(dialed, io.LimitReader(bytes.NewReader(data), int64(len(data))))
@@ -74,8 +72,32 @@ func TestStreamIsIntactAndEndsAfterItsData(t *testing.T) {
 	}
 }
 
+func TestShortDelayNeedsNoSecondStepOfTheSender(t *testing.T) {
+	dialed, accepted, _ := connectPair(t, link.Conditions{Delay: time.Millisecond})
+	dialed.(*connection).shaper.Close()
+	testutil.RequireNoError(t, accepted.SetReadDeadline(time.Now().Add(time.Minute)))
+	transferByte(t, dialed, accepted)
+}
+
+func TestReadReturnsAllArrivedRecordsAndNoLaterOne(t *testing.T) {
+	now := time.Now()
+	records := appendRecord(appendRecord(nil, []byte("first "), now), []byte("second"), now)
+	records = appendRecord(records, []byte("later"), now.Add(time.Hour))
+	buffer := make([]byte, len(records))
+	count, err := newArrivalReader(bytes.NewReader(records)).Read(buffer)
+	if received := string(buffer[:count]); err != nil || received != "first second" {
+		t.Errorf(`Read returned %q, %v; expected "first second"`, received, err)
+	}
+}
+
 func TestPartitionHoldsDataAndCloseUntilHealed(t *testing.T) {
-	dialed, accepted, setConditions := connectPair(t, link.Conditions{})
+	for _, delay := range []time.Duration{0, time.Millisecond} {
+		checkPartition(t, link.Conditions{Delay: delay})
+	}
+}
+
+func checkPartition(t *testing.T, conditions link.Conditions) {
+	dialed, accepted, setConditions := connectPair(t, conditions)
 	setConditions(link.Conditions{Blocked: true})
 	_, err := accepted.Write([]byte("held"))
 	testutil.RequireNoError(t, errors.Join(err, accepted.Close(), dialed.SetReadDeadline(time.Now().Add(50*time.Millisecond))))
@@ -83,7 +105,7 @@ func TestPartitionHoldsDataAndCloseUntilHealed(t *testing.T) {
 		t.Fatalf("read across a partition = %v, expected a timeout", err)
 	}
 	testutil.RequireNoError(t, dialed.SetReadDeadline(time.Time{}))
-	setConditions(link.Conditions{})
+	setConditions(conditions)
 	if received, err := io.ReadAll(dialed); string(received) != "held" {
 		t.Errorf("received %q, %v after healing", received, err)
 	}

@@ -118,7 +118,7 @@ func (c *Contender) runSaturationTrial(ctx context.Context, connectionCount int)
 	}
 }
 
-// measureAtObjective finds a rate in short trials, and lowers it until it holds for the whole duration.
+// measureAtObjective estimates the rate in short trials, and then finds the one that holds for the whole duration.
 func (c *Contender) measureAtObjective(ctx context.Context) error {
 	measured, mix := &c.AtObjective, c.mix
 	if c.target.IsPostgreSQL {
@@ -126,7 +126,7 @@ func (c *Contender) measureAtObjective(ctx context.Context) error {
 		measured.ConnectionCount = cmp.Or(measured.ConnectionCount, max(c.coreCount, initialCount))
 		mix.ReadConnectionCount = readConnectionsPerCore * c.coreCount
 	}
-	best, err := c.steerSearch(ctx, shop.ShortenForSteering(mix))
+	best, err := c.steerSearch(ctx, mix)
 	if err != nil {
 		return err
 	}
@@ -146,14 +146,14 @@ func (c *Contender) measureAtObjective(ctx context.Context) error {
 func (c *Contender) steerSearch(ctx context.Context, mix shop.Config) (*report.Report, error) {
 	measured := &c.AtObjective
 	mix.WriteConnectionCount = measured.ConnectionCount
-	best, err := requireCorrectAnswers(shop.FindHighestRate(ctx, c.target, mix))
+	best, err := requireCorrectAnswers(shop.EstimateRate(ctx, c.target, mix))
 	if err != nil || !c.target.IsPostgreSQL {
 		return best, err
 	}
 	measured.ConnectionCount, err = tunePoolSize(measured.ConnectionCount, c.coreCount, func(size int) (bool, error) {
 		fmt.Fprintf(mix.Progress, "With %d write connections:\n", size)
 		mix.WriteConnectionCount = size
-		result, err := requireCorrectAnswers(shop.FindHigherRate(ctx, c.target, mix, best))
+		result, err := requireCorrectAnswers(shop.RaiseEstimate(ctx, c.target, mix, best))
 		if err != nil || result == best {
 			return false, err
 		}

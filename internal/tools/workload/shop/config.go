@@ -23,6 +23,9 @@ type Config struct {
 	Duration time.Duration
 	// StopsAtMiss ends the run as soon as it can no longer meet the latency objective.
 	StopsAtMiss bool
+	// MaxExtension is how long the run may continue after Duration while it misses the objective only in
+	// operations with too few samples to judge. All its operations count.
+	MaxExtension time.Duration
 	// IsUniform draws products uniformly instead of from the Zipf distribution.
 	IsUniform bool
 	// Seed determines the arrivals and their parameters. Zero derives one from the start time.

@@ -25,11 +25,10 @@ const (
 	steeringDuration = 5 * time.Second
 )
 
-// FindSustainedRate is FindHighestRate with fewer long trials: trials of steeringDuration find the rate from which
-// ConfirmRate starts.
+// FindSustainedRate is ConfirmRate from the result of EstimateRate.
 func FindSustainedRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
-	steered, err := FindHighestRate(ctx, target, ShortenForSteering(config))
-	if err != nil || config.Duration <= steeringDuration || steered.GetRateAtObjective() == 0 {
+	steered, err := EstimateRate(ctx, target, config)
+	if err != nil || steered.GetRateAtObjective() == 0 {
 		return steered, err
 	}
 	config.Rate = steered.OfferedRate
@@ -43,35 +42,46 @@ func ShortenForSteering(config Config) Config {
 	return config
 }
 
-// ConfirmRate lowers config.Rate until a trial meets the objective for all of config.Duration. It returns the
-// last trial's report.
+// ConfirmRate runs trials of config.Duration, starting at config.Rate, until one has met the objective and one has
+// missed it within SearchPrecision. It returns the former's report, or the last one if that had a violation or
+// no rate met the objective.
 func ConfirmRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
-	return lowerRateUntilMet(config.Rate, newTrialRunner(ctx, target, config))
+	config.StopsAtMiss, config.MaxExtension = true, config.Duration
+	return bracketRate(config.Rate, newTrialRunner(ctx, target, config))
 }
 
-func lowerRateUntilMet(rate float64, runTrial trialRunner) (*report.Report, error) {
-	for ; ; rate /= SearchPrecision {
-		result, err := runTrial(math.Round(rate))
-		if err != nil {
-			return nil, err
+func bracketRate(rate float64, runTrial trialRunner) (best *report.Report, _ error) {
+	failingRate := math.Inf(1)
+	for step := SearchPrecision; ; step = min(step*step, maxSearchStep) {
+		rate = math.Round(rate)
+		result, err := runTrial(rate)
+		if err != nil || len(result.Violations) > 0 {
+			return result, err
 		}
-		if result.IsObjectiveMet || len(result.Violations) > 0 || rate < minSearchRate {
-			return result, nil
+		if result.IsObjectiveMet {
+			best = result
+		} else {
+			failingRate = rate
+		}
+		if math.IsInf(failingRate, 1) {
+			rate *= step
+		} else if rate = chooseRateUpTo(failingRate, best, step); rate == failingRate {
+			return cmp.Or(best, result), nil
 		}
 	}
 }
 
-// FindHighestRate runs trials, starting at config.Rate, to find the highest rate
-// that meets the latency objective, and returns that trial's report. It returns
-// the last trial's report if that had a violation or no rate met the objective.
-func FindHighestRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
-	return searchRates(config.Rate, nil, newTrialRunner(ctx, target, config))
+// EstimateRate runs short trials, starting at config.Rate, to find the highest rate at which none predicts a miss,
+// and returns that trial's report with IsObjectiveMet set. It returns the last trial's report if that had a
+// violation or there is no such rate. Only ConfirmRate shows that a rate meets the objective.
+func EstimateRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
+	return searchRates(config.Rate, nil, newSteeringRunner(ctx, target, config))
 }
 
-// FindHigherRate returns previous unless one trial of config meets the objective just above its
-// rate. Then it continues as FindHighestRate does.
-func FindHigherRate(ctx context.Context, target *client.Target, config Config, previous *report.Report) (*report.Report, error) {
-	runTrial := newTrialRunner(ctx, target, config)
+// RaiseEstimate returns previous if one trial of config predicts a miss just above its
+// rate. Otherwise it continues as EstimateRate does.
+func RaiseEstimate(ctx context.Context, target *client.Target, config Config, previous *report.Report) (*report.Report, error) {
+	runTrial := newSteeringRunner(ctx, target, config)
 	result, err := runTrial(math.Ceil(previous.OfferedRate * SearchPrecision))
 	if err != nil || len(result.Violations) > 0 {
 		return result, err
@@ -83,23 +93,32 @@ func FindHigherRate(ctx context.Context, target *client.Target, config Config, p
 
 type trialRunner func(rate float64) (*report.Report, error)
 
+func newSteeringRunner(ctx context.Context, target *client.Target, config Config) trialRunner {
+	runTrial := newTrialRunner(ctx, target, ShortenForSteering(config))
+	return func(rate float64) (*report.Report, error) {
+		result, err := runTrial(rate)
+		if err == nil {
+			result.IsObjectiveMet = !result.PredictsMiss()
+		}
+		return result, err
+	}
+}
+
 func newTrialRunner(ctx context.Context, target *client.Target, config Config) trialRunner {
 	progress := config.Progress
-	config.Progress, config.StopsAtMiss = io.Discard, true
+	config.Progress = io.Discard
 	return func(rate float64) (*report.Report, error) {
 		config.Rate = rate
-		fmt.Fprintf(progress, "Trying %g checkouts/s for %v: ", rate, config.Duration)
+		fmt.Fprintf(progress, "Trying %g/s: ", rate)
 		result, err := Run(ctx, target, config)
 		if err != nil {
 			return nil, err
 		}
 		config.Seed = result.Seed + 1 // The next trial must not find its rows cached.
-		fmt.Fprint(progress, report.FormatVerdict(result.IsObjectiveMet))
-		if misses := result.ListMisses(); len(misses) > 0 {
-			fmt.Fprintf(progress, " by %d rows, first %s in %s with p99 %v ms", len(misses), misses[0].Operation, misses[0].Region, misses[0].P99)
-		}
-		fmt.Fprintf(progress, "; %.0f s, server CPU %.2f ms, start delay p99 %v ms\n",
-			result.DurationSeconds, float64(result.ServerCPUPerCheckout), result.StartDelayP99)
+		worst := result.FindWorstRow()
+		fmt.Fprintf(progress, "%s in %.0f s; %s in %s %.1f%% slow; CPU %.2f ms; start delay %v ms\n",
+			report.FormatVerdict(result.IsObjectiveMet), result.DurationSeconds, worst.Operation, worst.Region,
+			worst.GetMissPercentage(), float64(result.ServerCPUPerCheckout), result.StartDelayP99)
 		return result, nil
 	}
 }

@@ -37,13 +37,13 @@ func TestOneDisturbedTrialDoesNotEndASearch(t *testing.T) {
 	}
 }
 
-func TestConfirmationReportsOnlyARateThatHeld(t *testing.T) {
-	const highestRate = 800
-	result, err := lowerRateUntilMet(1000, func(rate float64) (*report.Report, error) {
-		return &report.Report{OfferedRate: rate, IsObjectiveMet: rate <= highestRate}, nil
-	})
-	rate := result.GetRateAtObjective()
-	if err != nil || rate > highestRate || rate < highestRate/SearchPrecision {
-		t.Errorf("confirmed %g with error %v, expected a rate just below %d", rate, err, highestRate)
+func TestConfirmationCorrectsAnEstimateInEitherDirection(t *testing.T) {
+	for _, capacity := range []float64{0, 300, 800, 1000, 1700} {
+		result, err := bracketRate(1000, func(rate float64) (*report.Report, error) {
+			return &report.Report{OfferedRate: rate, IsObjectiveMet: rate <= capacity}, nil
+		})
+		if rate := result.GetRateAtObjective(); err != nil || rate > capacity || rate < capacity/SearchPrecision-1 {
+			t.Errorf("confirmed %g with error %v, expected a rate just below %g", rate, err, capacity)
+		}
 	}
 }
