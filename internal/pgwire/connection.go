@@ -66,9 +66,11 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 
 // Interrupt implements sql.Client. Setting a deadline fails only on a closed socket.
 func (c *connection) Interrupt() {
-	_ = c.socket.SetReadDeadline(time.Unix(1, 0))
+	c.interruptRead()
 	_ = c.socket.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
 }
+
+func (c *connection) interruptRead() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
 
 func (c *connection) serve() {
 	err := c.runHandshake()
@@ -159,10 +161,24 @@ func (c *connection) sendReady() error {
 	status := c.session.FinishRequest()
 	// An open transaction may hold locks, and waits in the queue once per statement.
 	eventloop.SetExpedited(status != idleStatus)
+	listener := c.session.GetIdleListener()
+	if listener != nil {
+		if err := c.writeNotifications(listener, nil); err != nil {
+			return err
+		}
+	}
 	c.finishMessage(append(c.startMessage('Z'), status))
 	if c.session.GetTermination() != nil {
 		c.Interrupt() // A commit may have outlasted the write deadline that the termination set.
 	}
+	if err := c.flushIdle(); err != nil || listener == nil {
+		return err
+	}
+	return c.serveNotifications(listener)
+}
+
+// flushIdle also releases the large buffers.
+func (c *connection) flushIdle() error {
 	err := c.Flush()
 	if cap(c.buffer) > maxIdleBufferBytes {
 		c.buffer = nil

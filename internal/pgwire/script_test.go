@@ -106,6 +106,8 @@ func formatMessage(message pgproto3.BackendMessage) string {
 		return text
 	case *pgproto3.NoticeResponse:
 		return m.Severity + " " + m.Code
+	case *pgproto3.NotificationResponse:
+		return fmt.Sprintf("Notification %s %q", m.Channel, m.Payload)
 	case *pgproto3.ParameterStatus:
 		return m.Name + "=" + m.Value
 	case *pgproto3.ParameterDescription:

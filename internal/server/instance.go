@@ -206,6 +206,7 @@ func (n *instance) drain(ctx context.Context) {
 		clients.Go(func() {
 			running.sqlServer.Drain(ctx)
 			_ = n.sqlListener.Close() // The SQL server knows the listener only after the first client.
+			running.sqlEngine.DrainNotifications()
 		})
 		err := running.replication.Drain(ctx)
 		clients.Wait()

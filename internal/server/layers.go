@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/admin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/status"
@@ -87,7 +88,11 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })
 	n.openJobs(l)
 	n.openHealthMonitor(l)
-	n.openSQL(self, l)
+	notifications, err := n.openNotifications()
+	if err != nil {
+		return nil, err
+	}
+	n.openSQL(self, l, notifications)
 	l.statusPage = status.NewPage(status.Config{
 		Placement: l.placement, Health: l.health, Engine: l.sqlEngine, Version: n.Version,
 	})
@@ -251,11 +256,11 @@ func (n *instance) openJobs(l *layers) {
 	admin.RegisterRegionJobs(l.jobs, l.placement)
 }
 
-func (n *instance) openSQL(self *identity, l *layers) {
+func (n *instance) openSQL(self *identity, l *layers, notifications notify.Config) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health,
-		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs,
+		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs, Notifications: notifications,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {

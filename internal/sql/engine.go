@@ -29,6 +29,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/forward"
+	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
@@ -57,6 +58,8 @@ type Config struct {
 	Transport *transport.Transport
 	// ListPeers returns the other nodes of the cluster. It requires Transport.
 	ListPeers func() []kv.NodeID
+	// Notifications gets its Transport and ListPeers from the above.
+	Notifications notify.Config
 	// CreateTemporaryFile lets statements spill to disk.
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
@@ -142,6 +145,10 @@ func (e *Engine) configureNode() {
 	n, config := &e.node, &e.config
 	n.Store, n.InitialRegions, n.Sequences = config.Store, config.Store.InitialRegions(), table.NewSequences(config.Store, &n.Catalogs)
 	n.Sequences.GetGlobalFenceTime, n.Sequences.ConfirmGlobalLog = config.GetGlobalFenceTime, config.ConfirmGlobalLog
+	notifications := config.Notifications
+	notifications.Clock = cmp.Or(notifications.Clock, hlc.NewClock(0))
+	notifications.Transport, notifications.ListPeers = config.Transport, config.ListPeers
+	n.Notifications = notify.NewHub(notifications)
 	n.RequestIndexUpgrade = config.Jobs.WakeCoordinator
 	n.Commits, n.Rollbacks, n.Retries, n.Plans = e.metrics.commits, e.metrics.rollbacks, e.metrics.retries, e.metrics.plans
 	n.Logger, n.Version, n.Cluster, n.Admission = config.Logger, config.Version, config.Cluster, e.admission
@@ -160,7 +167,11 @@ func (e *Engine) Close() {
 	e.forwarding.WaitForTasks()
 	e.locks.WaitForTasks()
 	e.node.Sequences.Close()
+	e.node.Notifications.Close()
 }
+
+// DrainNotifications hands this node's notifications to the listeners of other nodes. All sessions must have ended.
+func (e *Engine) DrainNotifications() { e.node.Notifications.Drain() }
 
 // ErrOtherRootPassword means that Bootstrap has changed nothing.
 var ErrOtherRootPassword = errors.New("the role root already has another password")
@@ -202,6 +213,7 @@ func (e *Engine) addSession(session *Session) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	session.pid = e.findFreePIDLocked()
+	session.txn.Notifications.Listener = e.node.Notifications.NewListener(session.database.OID, session.TerminateWhenIdle)
 	e.sessions[session.pid] = session
 }
 

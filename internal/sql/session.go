@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/forward"
+	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
@@ -93,6 +94,7 @@ func (s *Session) Close() {
 	s.rollBackTransaction()
 	s.markIdle()
 	s.stopTimer()
+	s.txn.Notifications.Listener.Unlisten("")
 	s.locks.holder.Close()
 	s.engine.releasePID(s.pid)
 }
@@ -110,6 +112,14 @@ func (s *Session) FinishRequest() byte {
 	s.replay.recordFlush()
 	s.markIdle()
 	return byte(s.txn.GetPhase())
+}
+
+// GetIdleListener returns nil unless the session listens on a channel and is outside a transaction.
+func (s *Session) GetIdleListener() *notify.Listener {
+	if listener := s.txn.Notifications.Listener; listener.CountChannels() > 0 && s.txn.GetPhase() == sqltxn.Idle {
+		return listener
+	}
+	return nil
 }
 
 // RecoverPanic, when deferred, turns a panic into an error that ends the transaction.

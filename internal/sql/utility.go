@@ -96,14 +96,19 @@ func findUtility(node *pg_query.Node) *utility {
 		return newUtility(n.LockStmt, (*Session).runLock)
 	case *pg_query.Node_VacuumStmt:
 		return newUtility(n.VacuumStmt, (*Session).runVacuum)
-	case *pg_query.Node_UnlistenStmt: // No session listens.
-		return newUtility("UNLISTEN", skipStatement)
+	case *pg_query.Node_ListenStmt, *pg_query.Node_UnlistenStmt, *pg_query.Node_NotifyStmt:
+		return newUtility(node, (*Session).runNotificationStatement)
 	case *pg_query.Node_CheckPointStmt: // Every commit is durable.
 		return newUtility("CHECKPOINT", skipStatement)
 	case *pg_query.Node_ConstraintsSetStmt:
 		return newUtility(n.ConstraintsSetStmt, (*Session).runSetConstraints)
 	}
 	return newUtility(node, refuseStatement)
+}
+
+func (s *Session) runNotificationStatement(_ *step, node *pg_query.Node) (completion, error) {
+	tag, err := s.executor.RunNotificationStatement(node)
+	return newCompletion(tag), err
 }
 
 func skipStatement(_ *Session, _ *step, command string) (completion, error) {
@@ -179,7 +184,7 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 		s.settings.Replace(s.settings.Startup, s.settings.Startup)
 		s.txn.Sequences.Discard()
 		s.lastReadTimestamp = 0
-		return outcome, s.locks.ReleaseAdvisoryLocks(s.execution.Ctx)
+		return outcome, cmp.Or(s.txn.Notifications.ChangeChannel("", false), s.locks.ReleaseAdvisoryLocks(s.execution.Ctx))
 	}
 	return outcome, nil
 }

@@ -114,6 +114,8 @@ const (
 	MethodGetUpgradeOrigin
 	// MethodTransferSequenceValue takes an exhausted sequence, and returns a value that the node had reserved, if any.
 	MethodTransferSequenceValue
+	// MethodPollNotifications returns the notifications that the node has published after a time, once there are any.
+	MethodPollNotifications
 	sqlMethodLimit
 )
 

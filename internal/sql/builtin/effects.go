@@ -10,6 +10,8 @@ const (
 	UsesAdvisoryLocks
 	// RunsStatements is set if the function runs nested statements, which may have any effect.
 	RunsStatements
+	// Notifies is set if the function uses the notifications of the transaction or the channels of the session.
+	Notifies
 	// onlyVaries marks a volatile function of which a client cannot observe an additional call.
 	onlyVaries
 
@@ -19,7 +21,7 @@ const (
 
 var effectNames = map[string]Effects{
 	"changes_sequences": ChangesSequences, "uses_advisory_locks": UsesAdvisoryLocks, "only_varies": onlyVaries,
-	"runs_statements": AllEffects,
+	"runs_statements": AllEffects, "notifies": Notifies,
 }
 
 // HasAny reports whether e has one of others.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -18,6 +19,7 @@ type Node struct {
 	InitialRegions []string
 	Catalogs       schema.Cache
 	Sequences      *table.Sequences
+	Notifications  *notify.Hub
 	// RequestIndexUpgrade is called before a statement waits for the upgrade of an earlier release's index.
 	RequestIndexUpgrade         func()
 	Commits, Rollbacks, Retries prometheus.Counter

@@ -18,8 +18,8 @@ const maxSavepoints = 100_000
 // uncheckedSavepointCount is the number of savepoints that a transaction may have on a node without memory.
 const uncheckedSavepointCount = 4
 
-// Savepoint is a state to which a transaction can return. Each return undoes the writes, the deferred checks and the
-// settings. They differ in what the client can notice:
+// Savepoint is a state to which a transaction can return. Each return undoes the writes, the deferred checks, the
+// notifications and the settings. They differ in what the client can notice:
 //
 //	                   Locks      nextval, currval    Used by
 //	RollBackTo         Released   Kept                ROLLBACK TO, and a nested statement's error handler
@@ -33,6 +33,7 @@ type Savepoint struct {
 	enclosing                   []Savepoint
 	settings, committedSettings *settings.Values
 	sequences                   sequenceMark
+	notifications               notificationMark
 	// lockCount is the number of advisory and table locks that the transaction held.
 	lockCount, writeCount int
 
@@ -55,6 +56,7 @@ func (t *Transaction) TakeSavepoint(target *Savepoint) {
 func (t *Transaction) markRestart(target *Savepoint) {
 	target.settings, target.committedSettings = t.settings.Values, t.settings.Committed
 	target.isReadOnly, target.sequences = t.isReadOnly, t.Sequences.takeMark()
+	target.notifications = t.Notifications.takeMark()
 	t.markWrites(target)
 }
 
@@ -75,6 +77,7 @@ func (t *Transaction) restore(target *Savepoint) {
 		c.Txn.RollbackTo(position)
 		c.DeferredKeys = c.DeferredKeys[:deferredKeyCount]
 	}
+	t.Notifications.rollBackTo(target.notifications)
 	t.settings.Replace(target.settings, target.committedSettings)
 	t.isReadOnly = target.isReadOnly
 }

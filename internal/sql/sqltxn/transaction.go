@@ -48,13 +48,14 @@ type Client interface {
 // Transaction is the current transaction of one session, which reuses it for the next. One goroutine drives it.
 type Transaction struct {
 	// ProcessID names the client's session in the transaction's locks.
-	ProcessID int32
-	Locks     LockHolder
-	Schema    Schema
-	Sequences Sequences
-	Request   Request
-	Work      Work
-	Waits     Waits
+	ProcessID     int32
+	Locks         LockHolder
+	Schema        Schema
+	Sequences     Sequences
+	Notifications Notifications
+	Request       Request
+	Work          Work
+	Waits         Waits
 
 	node     *Node
 	client   Client
@@ -109,7 +110,7 @@ type block struct {
 // The caller sets Locks.
 func New(node *Node, client Client, execution *exec.Context, current *settings.State) *Transaction {
 	t := &Transaction{node: node, client: client, store: node.Store.NewSession(), settings: current, execution: execution}
-	t.phase, t.Schema.txn, t.Sequences.txn = Idle, t, t
+	t.phase, t.Schema.txn, t.Sequences.txn, t.Notifications.txn = Idle, t, t, t
 	t.Schema.Resolver.Used, execution.Catalog = &t.Schema.used, &t.Schema.Resolver
 	execution.LocalRegion, execution.Sequences = node.Store.LocalRegion(), node.Sequences
 	return t
@@ -219,6 +220,16 @@ func (t *Transaction) EndBlock() { t.phase = Implicit }
 
 // CommitTxn commits the kv.Txn, if there is one. The caller has verified the deferred keys, and calls FinishCommit.
 func (t *Transaction) CommitTxn() error {
+	err := t.commitWrites()
+	if err == nil {
+		t.Notifications.applyCommit()
+	} else if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
+		t.Notifications.publish(true)
+	}
+	return err
+}
+
+func (t *Transaction) commitWrites() error {
 	ctx, txn := t.execution.Ctx, t.execution.Txn
 	if txn == nil {
 		return t.Locks.CheckBeforeCommit(ctx, nil, kv.StatementOptions{})
@@ -265,6 +276,10 @@ func (t *Transaction) RollBack() {
 }
 
 func (t *Transaction) end(final *settings.Values) {
+	if t.isCommitting { // A panic has left the outcome unknown.
+		t.Notifications.publish(true)
+	}
+	t.Notifications.rollBackTo(notificationMark{})
 	t.settings.Replace(final, final)
 	t.block, t.Schema.schemaChanges, t.Sequences.created = block{phase: Idle}, schemaChanges{}, nil
 	t.execution.TemporaryFiles.CloseAll()

@@ -31,6 +31,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
 	{"TestScripts/row_security.sql", "row_security_active"},
+	{"TestListenerThatLagsIsDisconnected", "pg_listening_channels pg_notification_queue_usage pg_notify"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
 	{"TestFunctionsThatPostgresLacks", "name_subscript uuid_generate_v4 uuidv4 uuidv7"},
 	{"TestQueryIsShippedToItsRows", "gateway_region"},
