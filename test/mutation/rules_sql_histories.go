@@ -12,4 +12,6 @@ var sqlHistoryMutations = []mutation{
 		"child.ListEnforcedForeignKeys()", "child.ForeignKeys"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/escrow_rebuild.go",
 		"!slices.ContainsFunc(ids, isConverted)", "!slices.ContainsFunc(ids[:0], isConverted)"},
+	{"tools/faults", "TestRandomFilteredScans", "kv/txn/scan.go",
+		"if options.Lock != kv.LockSkipLocked {", "if covered.IsPoint() {"},
 }

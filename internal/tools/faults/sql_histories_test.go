@@ -24,14 +24,23 @@ func TestSQLHistories(t *testing.T) {
 
 // On six healthy nodes a history is cheaper, and more schema changes complete.
 func TestHealthyClusterWithRandomSQL(t *testing.T) {
+	checkHealthyCluster(t, 2, sqlhistory.Config{Duration: *duration, Concurrency: 5 * *concurrency})
+}
+
+func TestRandomFilteredScans(t *testing.T) {
+	checkHealthyCluster(t, 1, sqlhistory.Config{
+		Duration: *duration / 2, Concurrency: 3 * *concurrency, HasOnlyPredicates: true,
+	})
+}
+
+func checkHealthyCluster(t *testing.T, nodesPerRegion int, config sqlhistory.Config) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
 		cluster := servertest.Start(t, servertest.Options{
-			NodesPerRegion: 2, ClockSkew: 20 * time.Millisecond, Seed: seed,
+			NodesPerRegion: nodesPerRegion, ClockSkew: 20 * time.Millisecond, Seed: seed,
 		})
-		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
-			Seed: seed, Duration: *duration, Concurrency: 5 * *concurrency,
-			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },
-		})
+		config := config
+		config.Seed, config.ReportEvent = seed, func(message string) { fmt.Fprintln(t.Output(), message) }
+		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), config)
 		if err != nil {
 			return nil, err
 		}

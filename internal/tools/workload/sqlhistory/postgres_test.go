@@ -27,8 +27,12 @@ func TestModelGivesTheAnswersOfPostgreSQL(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for id := range historyCount {
-		h, opened := drawHistory(1, id, w.homes), openSession(w.target, "", 0, map[string]string{})
+	for id := range 2 * historyCount {
+		draw := drawHistory
+		if id >= historyCount {
+			draw = drawPredicateHistory
+		}
+		h, opened := draw(1, id, w.homes), openSession(w.target, "", 0, map[string]string{})
 		for _, next := range slices.Concat([]*transaction{h.setup}, h.concurrent, []*transaction{h.final}) {
 			for i := range next.steps {
 				next.steps[i].thinkTime = 0

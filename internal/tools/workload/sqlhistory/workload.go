@@ -32,6 +32,9 @@ const (
 	finalReadDelay = time.Minute
 	// derivedRegionDivisor adds one concurrent history of derived_region.go for this many of the others.
 	derivedRegionDivisor = 8
+	// predicateDivisor does the same for the histories of predicates.go, whose ids start at firstPredicateID.
+	predicateDivisor = 4
+	firstPredicateID = 1 << 30
 )
 
 // changedTables gives the tables whose schemas change, for successive seeds. Some runs have none, because a
@@ -46,6 +49,8 @@ type Config struct {
 	Duration time.Duration
 	// Concurrency is the number of histories that run at a time.
 	Concurrency int
+	// HasOnlyPredicates replaces the general histories with those of filtered scans.
+	HasOnlyPredicates bool
 	// ReportEvent receives a line for each schema change and range move.
 	ReportEvent func(message string)
 }
@@ -57,7 +62,7 @@ type Workload struct {
 	// homes are the values of the column region.
 	homes []string
 
-	lastHistoryID, lastSequence atomic.Int64
+	lastHistoryID, lastPredicateID, lastSequence atomic.Int64
 	// lastDerivedRegionID counts down from 0, which keeps the ids of the two kinds of history apart.
 	lastDerivedRegionID atomic.Int64
 	// answerCount counts the round trips of the histories' clients.
@@ -125,6 +130,9 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 		sessions := newSessionPool(w.target, forkRandom())
 		tasks.Go(func() {
 			w.runHistories(ctx, starting, sessions, func() *history {
+				if w.config.HasOnlyPredicates {
+					return w.drawNextPredicateHistory()
+				}
 				return drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes)
 			})
 		})
@@ -136,6 +144,10 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 				return drawDerivedRegionHistory(w.config.Seed, int(w.lastDerivedRegionID.Add(-1)), w.homes)
 			})
 		})
+	}
+	for range 1 + w.config.Concurrency/predicateDivisor {
+		sessions := newSessionPool(w.target, forkRandom())
+		tasks.Go(func() { w.runHistories(ctx, starting, sessions, w.drawNextPredicateHistory) })
 	}
 	for _, region := range w.target.Regions {
 		tickets := forkRandom()
@@ -149,6 +161,10 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	}()
 	w.watchProgress(running)
 	tasks.Wait()
+}
+
+func (w *Workload) drawNextPredicateHistory() *history {
+	return drawPredicateHistory(w.config.Seed, firstPredicateID+int(w.lastPredicateID.Add(1)), w.homes)
 }
 
 // runOperations runs an operator's statements until ctx ends. They may fail, but not with an internal error.
