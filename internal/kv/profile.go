@@ -45,6 +45,13 @@ const (
 type StatementProfile struct {
 	// HasWaited is set if the latest locking read of the statement had to wait.
 	HasWaited atomic.Bool
+	// UncontendedHolds predicts that the statement's escrow updates meet no exact lock.
+	UncontendedHolds Predictor
+	// RepeatedScan predicts that a later statement scans the span of this one's first scan again, and RelockedScan
+	// that it does so with exclusive locks.
+	RepeatedScan, RelockedScan Predictor
+	// RepeatedColumns is the ColumnSet of the latest such scan.
+	RepeatedColumns atomic.Uint64
 	// presenceScore rises when the statement finds a key that it would have inserted.
 	presenceScore atomic.Int32
 

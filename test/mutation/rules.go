@@ -24,6 +24,7 @@ var mutations = slices.Concat(
 	ddlMutations,
 	executorMutations,
 	absenceMutations,
+	roundTripMutations,
 	localityMutations,
 	schemaConflictMutations,
 	recyclingMutations,

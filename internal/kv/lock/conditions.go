@@ -13,6 +13,20 @@ func IsSatisfiedBy(requested *protocol.Hold, row kv.Row) bool {
 	return bounds.decide(requested) == protocol.OK
 }
 
+// AdmitsEqualHolds reports whether requested would be granted on row beside otherCount holds of the same delta.
+func AdmitsEqualHolds(requested *protocol.Hold, row kv.Row, otherCount int64) bool {
+	changes := make(intervals, 0, 4).widen(requested.Total)
+	others := append(make(intervals, 0, 4), changes...)
+	for i, change := range others {
+		if limit := MaxEscrowMagnitude / otherCount; change.low < -limit || change.high > limit || change.low == change.high {
+			return false
+		}
+		others[i].low, others[i].high = change.low*otherCount, change.high*otherCount
+	}
+	bounds := escrowBounds{committed: row, others: &escrowState{changes: others}, requested: changes}
+	return bounds.decide(requested) == protocol.OK
+}
+
 // WouldGrantOn reports whether write, which owner has just been granted, would also be granted on
 // olderRow, with or without each of uncertain. Any of the other holds may yet commit below olderRow too.
 func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Row, uncertain []kv.ChangeBound) bool {

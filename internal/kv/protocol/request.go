@@ -107,6 +107,8 @@ type PrepareRequest struct {
 	Priority     Priority
 	// IsSkippable is set if only locks and ValidThrough order later transactions after this one (S18).
 	IsSkippable bool
+	// HasDeferredHolds is set if the leader probably has not granted the holds of Writes, and so needs their rows.
+	HasDeferredHolds bool
 	// AbsentKeys are keys of Writes that must have no row, or else the status is Conflict (S19).
 	AbsentKeys [][]byte
 	// RequiredLocks must each have been held since its timestamp, or else the status is Conflict.
@@ -128,6 +130,7 @@ func (r *PrepareRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.RequiredLocks)
 	r.Priority.Code(c)
 	codec.Bool(c, &r.IsSkippable)
+	codec.Bool(c, &r.HasDeferredHolds)
 }
 
 // CodeStored codes the fields that a checkpoint holds.

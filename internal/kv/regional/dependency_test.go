@@ -99,7 +99,7 @@ func TestS17EqualTimestampsDoNotWaitForEachOther(t *testing.T) {
 	s.reportCommit(1, 110, 130, true)
 	s.expectReplies(protocol.OK, protocol.OK)
 	probe := mvcc.Probe{Timestamp: origin + 110}
-	if value, _ := s.readCommitted(testKey, new(mvcc.Fetched), &probe).GetInt(2); value != 2 {
+	if value, _ := s.readCommitted([][]byte{testKey}, 0, new(mvcc.Fetched), &probe).GetInt(2); value != 2 {
 		t.Errorf("the column has the value of transaction %d, expected that of 2", value)
 	}
 }

@@ -86,7 +86,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		Columns:   request.Write.Hold.GetColumns() | protocol.GetConditionColumns(request.Thresholds),
 		Timestamp: now.Timestamp,
 	}
-	committed := m.readCommitted(request.Write.Key, &o.fetched, &probe)
+	committed := m.readCommitted([][]byte{request.Write.Key}, 0, &o.fetched, &probe)
 	if probe.Err != nil {
 		o.Cancel(protocol.NotLeader)
 		return
@@ -180,27 +180,14 @@ func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.W
 	return areBounded && m.Leader.Locks.WouldGrantOn(owner, write, row, uncertain)
 }
 
-// acquireEscrow asks the lock table for the hold of a prepared write (S11).
-func (m *Machine) acquireEscrow(owner *lock.Owner, write *protocol.Write) (protocol.Status, *lock.Conflict) {
-	probe := mvcc.Probe{Timestamp: owner.LastRequestAt}
-	committed := m.readCommitted(write.Key, new(mvcc.Fetched), &probe)
-	if probe.Err != nil {
-		return protocol.NotLeader, nil
-	}
-	if len(committed) > kv.MaxEscrowRowBytes {
-		return protocol.Inapplicable, nil
-	}
-	return m.Leader.Locks.AcquireEscrow(owner, write, committed)
-}
-
-// readCommitted returns the row at key as the lock table needs it at probe.Timestamp, or sets probe.Err.
-func (m *Machine) readCommitted(key []byte, fetched *mvcc.Fetched, probe *mvcc.Probe) kv.Row {
+// readCommitted returns the row at keys[index] as the lock table needs it at probe.Timestamp, or sets probe.Err.
+func (m *Machine) readCommitted(keys [][]byte, index int, fetched *mvcc.Fetched, probe *mvcc.Probe) kv.Row {
 	if !m.Versions.IsCurrent(fetched) {
-		probe.Err = m.Versions.Fetch(fetched, [][]byte{key}, nil, hlc.MaxTimestamp)
+		probe.Err = m.Versions.Fetch(fetched, keys, nil, hlc.MaxTimestamp)
 	}
 	var committed kv.Row
 	if probe.Err == nil {
-		committed = m.Versions.Get(key, fetched, 0, probe)
+		committed = m.Versions.Get(keys[index], fetched, index, probe)
 	}
 	if probe.Err != nil {
 		m.ReportStorageError(probe.Err)

@@ -17,8 +17,9 @@ type prepareOperation struct {
 	replica.Caller
 	machine *Machine
 	request *protocol.PrepareRequest
-	// operationMemory holds the stored rows of request.AbsentKeys.
+	// operationMemory holds the stored rows of fetchedKeys: request.AbsentKeys, then those of deferred holds.
 	operationMemory
+	fetchedKeys [][]byte
 	// sharedReads is the scratch space of lockReads.
 	sharedReads [8]protocol.Read
 }
@@ -33,8 +34,16 @@ var prepareOperationPool = sync.Pool{New: func() any {
 func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.PooledOperation {
 	o := prepareOperationPool.Get().(*prepareOperation)
 	o.Caller, o.machine, o.request = replica.Caller{State: &m.State, Responder: responder}, m, request
-	if len(request.AbsentKeys) > 0 {
-		_ = o.fetchUnlessCurrent() // After an error verifyAbsence fetches again and reports it.
+	o.fetchedKeys = append(o.fetchedKeys[:0], request.AbsentKeys...)
+	if request.HasDeferredHolds {
+		for i := range request.Writes {
+			if request.Writes[i].Kind == protocol.Add {
+				o.fetchedKeys = append(o.fetchedKeys, request.Writes[i].Key)
+			}
+		}
+	}
+	if len(o.fetchedKeys) > 0 {
+		_ = o.fetchUnlessCurrent() // After an error Resume fetches again and reports it.
 	}
 	return o
 }
@@ -44,6 +53,7 @@ func (o *prepareOperation) Release() {
 	invariant.Assert(!o.HasWaited(), "nothing refers to a released operation")
 	o.Caller, o.machine, o.request = replica.Caller{}, nil, nil
 	o.resetMemory()
+	clear(o.fetchedKeys)
 	prepareOperationPool.Put(o)
 }
 
@@ -51,7 +61,7 @@ func (o *prepareOperation) fetchUnlessCurrent() error {
 	if o.machine.Versions.IsCurrent(&o.fetched) {
 		return nil
 	}
-	return o.machine.Versions.Fetch(&o.fetched, o.request.AbsentKeys, nil, hlc.MaxTimestamp)
+	return o.machine.Versions.Fetch(&o.fetched, o.fetchedKeys, nil, hlc.MaxTimestamp)
 }
 
 // verifyAbsence checks request.AbsentKeys (S19). They are locked, so none has an undecided or future write.
@@ -107,7 +117,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		return
 	}
 	m.setGlobalTxn(owner, request.Mode == protocol.Global)
-	status, conflict := m.lockWrites(owner, request.Writes)
+	status, conflict := o.lockWrites(owner)
 	if status == protocol.OK {
 		status = o.verifyAbsence(now.Timestamp)
 	}
@@ -161,25 +171,42 @@ func (o *prepareOperation) refuse(owner *lock.Owner, refusal *protocol.Response)
 	}
 }
 
-// lockWrites takes the locks of writes that owner lacks, and names their changed columns.
-func (m *Machine) lockWrites(owner *lock.Owner, writes []protocol.Write) (protocol.Status, *lock.Conflict) {
-	for i := range writes {
-		status, conflict := m.lockWrite(owner, &writes[i])
-		if status != protocol.OK {
-			return status, conflict
+// lockWrites takes the locks of the request's writes that owner lacks, and names their changed columns.
+func (o *prepareOperation) lockWrites(owner *lock.Owner) (status protocol.Status, conflict *lock.Conflict) {
+	fetchedIndex := len(o.request.AbsentKeys)
+	for i := 0; i < len(o.request.Writes) && status == protocol.OK; i++ {
+		write := &o.request.Writes[i]
+		if write.Kind == protocol.Add {
+			status, conflict = o.acquireHold(owner, write, fetchedIndex)
+			fetchedIndex++
+		} else {
+			status, conflict = o.machine.LockExclusively(owner, write)
 		}
 	}
-	return protocol.OK, nil
+	return status, conflict
 }
 
-func (m *Machine) lockWrite(owner *lock.Owner, write *protocol.Write) (protocol.Status, *lock.Conflict) {
-	if write.Kind != protocol.Add {
-		return m.LockExclusively(owner, write)
-	}
+// acquireHold asks the lock table for the hold of write (S11). With HasDeferredHolds, its key is at fetchedIndex.
+func (o *prepareOperation) acquireHold(
+	owner *lock.Owner, write *protocol.Write, fetchedIndex int,
+) (protocol.Status, *lock.Conflict) {
+	m := o.machine
 	if m.Leader.Locks.HoldsEscrow(owner, write) {
 		return protocol.OK, nil
 	}
-	status, conflict := m.acquireEscrow(owner, write)
+	keys, fetched := o.fetchedKeys, &o.fetched
+	if !o.request.HasDeferredHolds {
+		keys, fetched, fetchedIndex = [][]byte{write.Key}, new(mvcc.Fetched), 0
+	}
+	probe := mvcc.Probe{Timestamp: owner.LastRequestAt}
+	committed := m.readCommitted(keys, fetchedIndex, fetched, &probe)
+	switch {
+	case probe.Err != nil:
+		return protocol.NotLeader, nil
+	case len(committed) > kv.MaxEscrowRowBytes:
+		return protocol.Conflict, nil
+	}
+	status, conflict := m.Leader.Locks.AcquireEscrow(owner, write, committed)
 	if status == protocol.NoRow || status == protocol.Inapplicable || status == protocol.Violated {
 		return protocol.Conflict, nil
 	}

@@ -21,7 +21,7 @@ func (t *transaction) Commit(ctx context.Context) error {
 		return t.failure
 	}
 	// A bulk transaction locks spans, which only a prepare can verify.
-	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.locks.hasRequested
+	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.locks.hasRequested || t.reads.hasDeferredConditions()
 	if !needsPrepares {
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err
@@ -45,6 +45,9 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	t.reads.addStatementExtent(nil)
 	t.statement.lastWrittenKey = nil
 	if err := t.convertRejectionsToConditions(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.verifyReplacedConditions(ctx); err != nil {
 		return nil, err
 	}
 	t.includeConditionsInCommit()
@@ -319,6 +322,7 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 			continue
 		}
 		t.recordStability(sent.Response)
+		t.session.deferral.reviewPrepare(sent.Request, sent.Response)
 		c.addResult(sent.Response.Status, sent.Response.Timestamp)
 		c.results[len(c.results)-1].Contested = sent.Response.Contested
 	}
@@ -345,7 +349,11 @@ func (c *committer) sendFence(t *transaction, fence protocol.Request) error {
 
 // sendNotice sends a notice of commit.Attempts, and does not wait.
 func (t *transaction) sendNotice(notice protocol.Finish) {
-	if len(notice.Groups) > 0 {
-		t.gateway.router.SendFinish(notice)
+	if len(notice.Groups) == 0 {
+		return
 	}
+	if !notice.KeepLocks {
+		t.session.scans.discardPages()
+	}
+	t.gateway.router.SendFinish(notice)
 }

@@ -74,6 +74,9 @@ func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
 		memory := t.session.committer.memory
 		prepare := memory.getOrAddPrepare(plan, group, write.Key)
 		prepare.Writes = append(reserveCapacity(&memory.writes, prepare.Writes, t.writes.getPosition()), write)
+		if write.Kind == protocol.Add && len(t.session.deferral.holds) > 0 {
+			prepare.HasDeferredHolds = true
+		}
 		return
 	}
 	invariant.Assert(write.Kind != protocol.Add, "a global row has no deltas")

@@ -22,6 +22,8 @@ type conditionRead struct {
 	// writePosition is the position of the update in the write buffer, unless isRolledBack is set.
 	writePosition int
 	isRolledBack  bool
+	// isDeferred is set if no leader has checked the conditions, which are then only likely to be true at the snapshot.
+	isDeferred bool
 }
 
 // convertToRead returns a read of the exact values that the conditions depend on.

@@ -25,6 +25,8 @@ type escrowCall struct {
 	holdRequest
 	transaction                  *transaction
 	reportsStall, addsUpdateLock bool
+	// isDeferred is set if the gateway has made the response (deferred_hold.go).
+	isDeferred bool
 	// firstRequest and decoded belong to the first attempt.
 	firstRequest protocol.EscrowRequest
 	decoded      protocol.Response

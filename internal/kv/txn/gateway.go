@@ -46,6 +46,7 @@ type Gateway struct {
 	memoryBudgetBytes int
 	registry          registry
 	batchLimiter      batchLimiter
+	deferralCounts    deferralCounts
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
 	hasDiskSpace      func(isGrowth bool) bool
 	// fullDisks is nil unless a node's disk is full.

@@ -18,6 +18,7 @@ func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
 
 // refreshSnapshot establishes kv.RefreshedSnapshot.
 func (t *transaction) refreshSnapshot(ctx context.Context) error {
+	t.snapshot.wasRefreshed = true
 	if t.failure != nil || t.snapshot.isStale() {
 		return t.failure // The first fresh read takes a new snapshot.
 	}

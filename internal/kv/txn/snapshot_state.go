@@ -57,6 +57,8 @@ type snapshot struct {
 	newerSchemaTimestamp hlc.Timestamp
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
 	wasStale bool
+	// wasRefreshed is set by refreshSnapshot.
+	wasRefreshed bool
 	// verifiesReadsAtLimit is set by endUncertainty.
 	verifiesReadsAtLimit bool
 }

@@ -1,0 +1,192 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/arena"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
+)
+
+// An escrow update in the gateway's region sends its leader no request if a recent value of the row allows it by a
+// wide margin, and its statement has lately met no exact lock. The hold is then deferred: the prepare takes it and
+// checks its conditions, as for a hold that the leader has dropped (S7). If they are false, the commit fails with 40001.
+//
+// The margin grows with the gateway's open deferred holds on the row. So when a row runs out, a gateway has deferred
+// at most one hold for every deferralMargin updates that ran beside them. journal/design/deferred-holds.md has the alternatives.
+const (
+	deferralMargin = 256
+	// maxRecentRowAge bounds the age of the value that decides a deferral.
+	maxRecentRowAge = 100 * time.Millisecond
+	// These bound the rows that a transaction keeps from its reads.
+	maxRecentRows, maxRecentRowBytes = 64, 512
+	// maxDeferredHolds bounds the reads that a prepare has to make.
+	maxDeferredHolds = 128
+)
+
+// deferralCounts counts a gateway's open deferred holds by the hash of their key. A collision only widens a margin.
+type deferralCounts [4096]atomic.Int32
+
+var deferralSeed = maphash.MakeSeed()
+
+func (d *deferralCounts) findCount(key []byte) *atomic.Int32 {
+	return &d[maphash.Bytes(deferralSeed, key)%uint64(len(d))]
+}
+
+// deferredHold is a hold that no leader has granted yet.
+type deferredHold struct {
+	count   *atomic.Int32
+	profile *kv.StatementProfile
+}
+
+// recentRow is a row as an unlocked read has returned it. Its columns outside that read may lack undecided commits.
+type recentRow struct {
+	kv.Pair
+	readAt hlc.Timestamp
+}
+
+// deferralState belongs to a session, and describes its current transaction.
+type deferralState struct {
+	holds     []deferredHold
+	rows      []recentRow
+	rowMemory arena.Arena[byte]
+}
+
+// endTransaction follows the outcome of the transaction.
+func (d *deferralState) endTransaction() {
+	for _, hold := range d.holds {
+		hold.count.Add(-1)
+	}
+	d.holds, d.rows = recycleSlice(d.holds), recycleSlice(d.rows)
+	d.rowMemory.Reset()
+}
+
+// maybeKeepRecentRow keeps the result of a read of key for a later escrow update.
+func (t *transaction) maybeKeepRecentRow(source *readCall, key []byte, row kv.Row) {
+	d := &t.session.deferral
+	if !t.options.ReadOnly && source.Home == t.gateway.host.Region && len(d.rows) < maxRecentRows && len(row) <= maxRecentRowBytes {
+		d.rows = append(d.rows, recentRow{kv.Pair{Key: key, Row: d.rowMemory.Clone(row)}, source.Response.Timestamp})
+	}
+}
+
+// maybeDeferHold gives hold the response of a grant, and sets its isDeferred, if the prepare can take it instead.
+func (t *transaction) maybeDeferHold(ctx context.Context, hold *escrowCall) error {
+	if !t.mayDeferHold(hold) {
+		return nil
+	}
+	write, now := &hold.write, t.gateway.host.Clock.Now()
+	row, err := t.readRecentRow(ctx, write, now)
+	if row == nil || len(row) > kv.MaxEscrowRowBytes {
+		return err
+	}
+	requested, count := write.Hold, t.gateway.deferralCounts.findCount(write.Key)
+	if len(hold.thresholds) > 0 {
+		requested = requested.AddThresholds(hold.thresholds, row, write.Value)
+	}
+	if !lock.AdmitsEqualHolds(requested, row, deferralMargin*int64(count.Add(1))) {
+		count.Add(-1)
+		return nil
+	}
+	t.session.deferral.holds = append(t.session.deferral.holds, deferredHold{count, t.statement.Profile})
+	hold.isDeferred, hold.Response, hold.decoded.Timestamp = true, &hold.decoded, now
+	if len(hold.thresholds) > 0 {
+		hold.decoded.Rows = []kv.Row{row}
+	}
+	return nil
+}
+
+func (t *transaction) mayDeferHold(hold *escrowCall) bool {
+	switch profile := t.statement.Profile; {
+	case profile == nil || !profile.UncontendedHolds.IsConfident() || t.retry.isRetry():
+	case hold.Home != t.gateway.host.Region || hold.Response != nil || len(t.session.deferral.holds) >= maxDeferredHolds:
+	case hold.readColumns != 0 || hold.readsAtCommit || t.shouldAddUpdateLock(hold):
+	case t.statement.LockTimeout > 0: // The client expects 55P03 from this statement.
+	case t.snapshot.wasRefreshed: // The update must see the commit of a lock's previous holder.
+	default:
+		return true
+	}
+	return false
+}
+
+// readRecentRow returns a value of the row of write that costs no call to another zone, or nil.
+func (t *transaction) readRecentRow(ctx context.Context, write *protocol.Write, now hlc.Timestamp) (kv.Row, error) {
+	d, oldest := &t.session.deferral, now.Add(-maxRecentRowAge)
+	for _, recent := range slices.Backward(d.rows) {
+		if recent.readAt >= oldest && bytes.Equal(recent.Key, write.Key) {
+			return recent.Row, nil
+		}
+	}
+	group := t.gateway.router.RouteKey(write.Key)
+	voter := t.gateway.router.FindZoneFollower(group)
+	if voter == 0 {
+		return nil, nil
+	}
+	// The read names no counter, so it does not move below the undecided updates of a hot row.
+	c := newReadCall(&protocol.ReadRequest{Group: group, Columns: kv.Existence, Timestamp: now, OldestTimestamp: oldest, Txn: t.id})
+	defer c.release()
+	c.Group, c.Home, c.read.Keys = group, t.gateway.host.Region, append(c.read.Keys, write.Key)
+	if c.IsLocalOnly = voter == t.gateway.host.Node; !c.IsLocalOnly {
+		c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{voter}}
+	}
+	err := t.calls.RunCalls(ctx, []*call{&c.call}, router.CallOptions{Retry: router.RetryNever})
+	if err != nil || c.Response.Status != protocol.OK {
+		return nil, err
+	}
+	return c.Response.Rows[0], nil
+}
+
+// recordHoldContention tells the statement's profile whether deferring answered would have delayed the commit.
+func (t *transaction) recordHoldContention(answered *escrowCall) {
+	switch profile := t.statement.Profile; {
+	case profile == nil || answered.Home != t.gateway.host.Region:
+	case answered.Response.LockWait > 0 || answered.Response.Status == protocol.Inapplicable:
+		profile.UncontendedHolds.RecordMiss()
+	case answered.Response.Status == protocol.OK:
+		profile.UncontendedHolds.RecordHit()
+	}
+}
+
+// reviewPrepare stops the statements of the deferred holds from deferring more, if one may have caused response.
+func (d *deferralState) reviewPrepare(request protocol.Request, response *protocol.Response) {
+	// A changed read is named as contested, and a false condition is not.
+	hasFalseCondition := response.Status == protocol.Conflict && response.Contested == nil
+	if !hasFalseCondition && response.Status != protocol.Blocked && response.LockWait == 0 {
+		return
+	}
+	if prepare, isPrepare := request.(*protocol.PrepareRequest); isPrepare && prepare.HasDeferredHolds {
+		for _, hold := range d.holds {
+			hold.profile.UncontendedHolds.RecordCostlyMiss()
+		}
+	}
+}
+
+// verifyReplacedConditions checks the deferred conditions of rows that the transaction has replaced since. The commit
+// validates those as reads at the snapshot (includeConditionsInCommit), where no leader has shown them true.
+func (t *transaction) verifyReplacedConditions(ctx context.Context) error {
+	var replaced []conditionRead
+	for _, condition := range t.reads.conditions {
+		if !condition.isDeferred {
+			continue
+		}
+		if final := t.writes.find(condition.key, t.writes.getPosition()); final != nil && final.Kind != protocol.Add {
+			replaced = append(replaced, condition)
+		}
+	}
+	areTrue, err := t.checkConditions(ctx, replaced, t.snapshot.timestamp)
+	if err == nil && !areTrue {
+		return t.fail(newSerializationError("concurrent update"))
+	}
+	return err
+}
+
+func (r *readSet) hasDeferredConditions() bool {
+	return slices.ContainsFunc(r.conditions, func(condition conditionRead) bool { return condition.isDeferred })
+}
