@@ -18,7 +18,7 @@ func (s *testShop) countRoundTrips() map[string]int {
 	for index := range nodes {
 		s.target.Nodes = nodes[index : index+1]
 		s.requireCorrectRun(Config{Duration: time.Second}) // The statements learn.
-		for _, row := range s.requireCorrectRun(Config{Rate: 10, IsUniform: true}).Rows {
+		for _, row := range s.requireCorrectRun(Config{IsUniform: true, Duration: 2 * time.Second}).Rows {
 			counts[row.Operation] = max(counts[row.Operation], int(row.P50))
 		}
 	}
@@ -27,7 +27,7 @@ func (s *testShop) countRoundTrips() map[string]int {
 
 // The counts include the round trip of the replication. Time is virtual.
 func TestRoundTripsOfEveryDesign(t *testing.T) {
-	for design, maxCheckoutCount := range map[string]int{"standard": 5, "warehouse": 4, "marketplace": 6, "storefront": 6} {
+	for design, maxCheckoutCount := range map[string]int{"standard": 5, "warehouse": 4, "marketplace": 6, "storefront": 5} {
 		t.Run(design, func(t *testing.T) {
 			runWithShop(t, servertest.Options{Regions: []string{"us-east"}}, func(s *testShop) {
 				s.loadDesign(design)
