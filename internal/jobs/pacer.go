@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/admission"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 )
 
 // All jobs yield by one rule: on a node that serves clients, two batches run at a time, and each first pauses for ten
@@ -24,7 +25,8 @@ const (
 	// maxPause lets a job end on a saturated node.
 	maxPause = 100 * time.Millisecond
 
-	// A node serves clients for busyDuration after each loadWindow with minRequestsPerSecond. Monitoring stays below that.
+	// A node serves clients for busyDuration after each second with minRequestsPerSecond. Monitoring and the statements
+	// of a bulk load stay below that. The count is read once per loadWindow.
 	minRequestsPerSecond = 50
 	loadWindow           = 200 * time.Millisecond
 	busyDuration         = 5 * time.Second
@@ -44,9 +46,9 @@ type pacer struct {
 	slots, runningBytes *semaphore.Weighted
 
 	// mutex guards the following fields. requestCount is the result of countClientRequests at windowStart.
-	mutex                  sync.Mutex
-	requestCount           uint64
-	windowStart, busyUntil time.Time
+	mutex                             sync.Mutex
+	requestCount                      uint64
+	windowStart, checkedAt, busyUntil time.Time
 }
 
 func (r *Registry) newPacer() *pacer {
@@ -71,14 +73,17 @@ func (p *pacer) servesClients() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if elapsed := now.Sub(p.windowStart); elapsed >= loadWindow {
-		requestCount := p.countClientRequests()
-		if elapsed > busyDuration {
+	if now.Sub(p.checkedAt) >= loadWindow {
+		requestCount, elapsed := p.countClientRequests(), now.Sub(p.windowStart)
+		isBusy := float64(requestCount)-float64(p.requestCount) >= minRequestsPerSecond*max(elapsed.Seconds(), 1)
+		if p.checkedAt = now; elapsed > busyDuration {
 			p.busyUntil = now.Add(loadWindow)
-		} else if float64(requestCount)-float64(p.requestCount) >= minRequestsPerSecond*elapsed.Seconds() {
+		} else if isBusy {
 			p.busyUntil = now.Add(busyDuration)
 		}
-		p.requestCount, p.windowStart = requestCount, now
+		if isBusy || elapsed >= time.Second {
+			p.requestCount, p.windowStart = requestCount, now
+		}
 	}
 	return now.Before(p.busyUntil)
 }
@@ -94,9 +99,7 @@ func (p *pacer) admitBatch(ctx context.Context, byteCount int) (release func(), 
 		p.runningBytes.Release(weight)
 		return nil, err
 	}
-	timer := time.AfterFunc(maxSlotDuration, releaseSlots)
 	return func() {
-		timer.Stop()
 		releaseSlots()
 		p.runningBytes.Release(weight)
 	}, nil
@@ -116,5 +119,20 @@ func (p *pacer) acquireSlots(ctx context.Context) (release func(), err error) {
 		p.pauses.Add(pause.Seconds())
 		_ = ctxtime.Sleep(ctx, pause) // The batch notices a cancellation.
 	}
-	return sync.OnceFunc(func() { p.slots.Release(count) }), nil
+	releaseOnce := sync.OnceFunc(func() { p.slots.Release(count) })
+	timer := time.AfterFunc(maxSlotDuration, releaseOnce)
+	return func() {
+		timer.Stop()
+		releaseOnce()
+	}, nil
+}
+
+// ServesClients reports whether the node has recently served more requests than monitoring makes.
+func (r *Registry) ServesClients() bool { return r.pacer.servesClients() }
+
+// AdmitClientBatch paces a few milliseconds of a client's bulk work like the batch of a job. The caller may hold locks,
+// since no batch keeps a slot for longer than maxSlotDuration.
+func (r *Registry) AdmitClientBatch(ctx context.Context) (release func(), err error) {
+	eventloop.Detach()
+	return r.pacer.acquireSlots(ctx)
 }

@@ -253,6 +253,7 @@ func (n *instance) openJobs(l *layers) {
 			return tablestats.EstimateBytes(spans, scan)
 		},
 	})
+	l.host.Engine.SetClientCheck(l.jobs.ServesClients)
 	admin.RegisterRegionJobs(l.jobs, l.placement)
 }
 

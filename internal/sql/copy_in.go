@@ -11,7 +11,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
 	"regionsql/internal/sql/copyformat"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -21,8 +23,12 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// maxRewindBytes bounds the COPY input that is kept so that the statement can be retried.
-const maxRewindBytes = 16 << 20
+const (
+	// maxRewindBytes bounds the COPY input that is kept so that the statement can be retried.
+	maxRewindBytes = 16 << 20
+	// COPY yields to other clients, as a job does, after each pacedRowCount rows.
+	pacedRowCount = 512
+)
 
 // rewindableReader keeps the start of the client's COPY data, which the client sends only once.
 type rewindableReader struct {
@@ -43,7 +49,7 @@ func (r *rewindableReader) Read(buffer []byte) (int, error) {
 	if r.offset > maxRewindBytes {
 		r.kept, r.request.IsIrreversible = nil, true
 	} else {
-		r.kept = append(r.kept, buffer[:length]...)
+		r.kept = append(memory.GrowByDoubling(r.kept, length), buffer[:length]...)
 	}
 	return length, err
 }
@@ -117,7 +123,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
 	}
 	_, err = s.txn.Schema.RunWithoutRestart(func() (err error) {
-		if err := load.addRows(reader); err != nil {
+		if err := load.addRows(reader, s.engine.config.Jobs); err != nil {
 			return err
 		}
 		rowCount, err = load.loader.Finish()
@@ -156,9 +162,19 @@ func (s *Session) warnOfAmbiguousMark(isKept bool) {
 	s.writeNotice("WARNING", warning)
 }
 
-func (l *copyLoad) addRows(reader *copyformat.Reader) error {
+func (l *copyLoad) addRows(reader *copyformat.Reader, pacer *jobs.Registry) error {
 	values, execution := make([]types.Value, len(l.ordinals)), l.execution
-	for execution.Ctx.Err() == nil {
+	endBatch := func() {}
+	defer func() { endBatch() }()
+	for rowNumber := 1; execution.Ctx.Err() == nil; rowNumber++ {
+		if rowNumber%pacedRowCount == 0 {
+			endBatch()
+			release, err := pacer.AdmitClientBatch(execution.Ctx)
+			if err != nil {
+				return err
+			}
+			endBatch = release
+		}
 		fields, err := reader.ReadRow()
 		if err == io.EOF {
 			return nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -19,7 +20,9 @@ type Batch struct {
 	store      *GroupStore
 	batch      *pebble.Batch
 	key, value []byte
-	err        error
+	// tableEnds has the number of changes at each EndTable.
+	tableEnds []int
+	err       error
 }
 
 // NewBatch returns an empty batch. One that is never committed needs no cleanup.
@@ -94,6 +97,9 @@ func (b *Batch) writeThroughCache(write func() error) error {
 }
 
 func (b *Batch) updateCache(contents batchrepr.Reader) {
+	// A cachedIndex that is created during the write gets no page before its end.
+	var index *cachedIndex
+	var prefix []byte
 	for count := 0; ; count++ {
 		if count%rowsPerYield == 0 {
 			b.store.Yield()
@@ -106,7 +112,10 @@ func (b *Batch) updateCache(contents batchrepr.Reader) {
 		case kind == pebble.InternalKeyKindRangeDelete:
 			b.store.clearCache(kv.Span{Start: key[rowPrefixLength:], End: value[rowPrefixLength:]})
 		default:
-			if index := b.store.findIndex(key[rowPrefixLength:]); index != nil {
+			if keyPrefix := key[:min(len(key), indexedRowPrefixLength)]; !bytes.Equal(keyPrefix, prefix) {
+				index, prefix = b.store.findIndex(key[rowPrefixLength:]), keyPrefix
+			}
+			if index != nil {
 				index.write(key[indexedRowPrefixLength:], value, kind == pebble.InternalKeyKindMerge, &b.value)
 			}
 		}

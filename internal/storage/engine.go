@@ -75,6 +75,8 @@ type Engine struct {
 	lastSequence atomic.Uint32
 	// importBytes is the size of the files of all unfinished imports.
 	importBytes atomic.Int64
+	// ingestionTimes maps a kv.GroupID to the time.Time of its last Batch.Ingest.
+	ingestionTimes sync.Map
 
 	failOnce sync.Once
 	failure  error // Set before failed is closed.
@@ -170,6 +172,7 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	// At the default of 0.1, a table of short-lived rows pushes every file that it shares to the last
 	// level, which doubles the bytes that compactions write (journal/design/compaction.md).
 	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
+	options.Experimental.SpanPolicyFunc = e.findTableBoundary
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = min(8, runtime.GOMAXPROCS(0))
 	options.EnsureDefaults()

@@ -1,26 +1,34 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 )
 
 // CountBytes returns the size of the batch.
 func (b *Batch) CountBytes() int { return b.batch.Len() }
 
+// EndTable makes Ingest start another table with the next change. A table that spans rows of other batches cannot
+// enter the last level, and is compacted with them.
+func (b *Batch) EndTable() { b.tableEnds = append(b.tableEnds, int(b.batch.Count())) }
+
 // Ingest is Commit for a large batch of Put and Delete in increasing key order. It writes the batch as
-// a table, which spares the rows the memtable and most compactions. Such a table survives a crash
+// tables, which spares the rows the memtable and most compactions. Such a table survives a crash
 // that loses earlier batches, so Ingest first makes the flush of versions through flushedThrough durable.
 func (b *Batch) Ingest(flushedThrough hlc.Timestamp) error {
 	if b.err == nil {
 		b.err = b.store.ensureVersionsAreDurable(flushedThrough)
 	}
 	if b.err == nil {
-		b.err = b.ingestAsTable()
+		b.err = b.ingestAsTables()
 	}
 	return errors.Join(b.err, b.batch.Close())
 }
@@ -33,14 +41,34 @@ func (g *GroupStore) ensureVersionsAreDurable(through hlc.Timestamp) error {
 	return g.engine.Flush()
 }
 
-func (b *Batch) ingestAsTable() error {
-	engine := b.store.engine
-	writer, path, err := engine.createTable()
-	if err != nil {
-		return err
+func (b *Batch) ingestAsTables() error {
+	var paths []string
+	b.EndTable()
+	contents, writtenCount := b.batch.Reader(), 0
+	for _, end := range b.tableEnds {
+		if end == writtenCount {
+			continue
+		}
+		path, err := b.writeTable(&contents, end-writtenCount)
+		if err != nil {
+			return err // The node stops, and Open removes the files.
+		}
+		paths, writtenCount = append(paths, path), end
 	}
-	contents := b.batch.Reader()
-	for count := 0; len(contents) > 0 && err == nil; count++ {
+	engine := b.store.engine
+	engine.ingestionTimes.Store(b.store.group, time.Now())
+	ingest := func() error { return engine.db.Ingest(context.Background(), paths) }
+	// Pebble first flushes a memtable that overlaps a table.
+	return b.writeThroughCache(func() error { return engine.pacer.runAwaitingFlush(ingest) })
+}
+
+// writeTable consumes changeCount changes of contents.
+func (b *Batch) writeTable(contents *batchrepr.Reader, changeCount int) (path string, err error) {
+	writer, path, err := b.store.engine.createTable()
+	if err != nil {
+		return "", err
+	}
+	for count := 0; count < changeCount && err == nil; count++ {
 		if count%rowsPerYield == 0 {
 			b.store.Yield()
 		}
@@ -51,11 +79,29 @@ func (b *Batch) ingestAsTable() error {
 			err = writer.Set(key, value)
 		}
 	}
-	// After an error the node stops, and Open removes the file.
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return err
+	return path, errors.Join(err, writer.Close())
+}
+
+// separationDuration is how long after an ingestion findTableBoundary divides a group.
+const separationDuration = time.Minute
+
+// findTableBoundary gives a group that is ingesting separate tables for its state, its rows and its staged chunks.
+// The first and the last change within seconds, and their compactions would rewrite all rows between them.
+func (e *Engine) findTableBoundary(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	for id, ingestedAt := range e.ingestionTimes.Range {
+		if time.Since(ingestedAt.(time.Time)) > separationDuration {
+			e.ingestionTimes.CompareAndDelete(id, ingestedAt)
+			continue
+		}
+		group := id.(kv.GroupID)
+		for _, boundary := range [][]byte{
+			appendGroupPrefix(nil, group), appendKey(nil, group, kindRow, AllKeys.Start),
+			appendKey(nil, group, kindRow, AllKeys.End), appendGroupPrefix(nil, group+1),
+		} {
+			if bytes.Compare(boundary, startKey) > 0 && (endKey == nil || bytes.Compare(boundary, endKey) < 0) {
+				endKey = boundary
+			}
+		}
 	}
-	ingest := func() error { return engine.db.Ingest(context.Background(), []string{path}) }
-	// Pebble first flushes a memtable that overlaps the table.
-	return b.writeThroughCache(func() error { return engine.pacer.runAwaitingFlush(ingest) })
+	return pebble.SpanPolicy{}, endKey, nil
 }

@@ -26,6 +26,19 @@ type pacedFS struct {
 	waiterCount atomic.Int32
 	// cpu is charged, but never waited for: the debt of the store alone sets the pauses.
 	cpu *background.CPUBucket
+	// servesClients holds the argument of Engine.SetClientCheck.
+	servesClients atomic.Pointer[func() bool]
+}
+
+// SetClientCheck makes the store's background work pause only while servesClients reports true.
+func (e *Engine) SetClientCheck(servesClients func() bool) {
+	e.pacer.servesClients.Store(&servesClients)
+}
+
+// ServesClients reports whether background work should pause.
+func (e *Engine) ServesClients() bool {
+	servesClients := e.pacer.servesClients.Load()
+	return servesClients == nil || (*servesClients)()
 }
 
 // getTablePause returns the pause between the slices of a flush or compaction. It halves with each sublevel
@@ -39,6 +52,9 @@ func getTablePause(sublevelCount int, hasQueuedMemTable bool) time.Duration {
 }
 
 func (e *Engine) computeTablePause() time.Duration {
+	if !e.ServesClients() {
+		return 0
+	}
 	metrics := e.db.Metrics()
 	return getTablePause(int(metrics.Levels[0].Sublevels), metrics.MemTable.Size > 2*e.pebbleOptions.MemTableSize)
 }

@@ -24,7 +24,10 @@ func (e *Engine) allocateTemporaryPath(extension string) string {
 func (e *Engine) CreateTemporaryFile() (*TemporaryFile, error) {
 	path := e.allocateTemporaryPath(".tmp")
 	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-	return &TemporaryFile{file, e.options.FS, path}, err
+	if err != nil {
+		return nil, err
+	}
+	return &TemporaryFile{file, e.options.FS, path}, nil
 }
 
 // Close deletes the file.

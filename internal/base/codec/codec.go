@@ -8,6 +8,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -81,6 +82,13 @@ func decodeMessage(initial Codec, message Message) (rest []byte, err error) {
 
 // Decoding reports whether c fills fields rather than reads them.
 func (c *Codec) Decoding() bool { return c.decoding }
+
+// Grow makes room for the encoding of byteCount further bytes.
+func (c *Codec) Grow(byteCount int) {
+	if !c.decoding {
+		c.buffer = slices.Grow(c.buffer, byteCount)
+	}
+}
 
 // Fail marks the input as malformed. Later fields decode as zero values.
 func (c *Codec) Fail() { c.failed, c.buffer = true, nil }

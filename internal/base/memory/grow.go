@@ -28,3 +28,12 @@ func Append[T any](elements []T, element T) ([]T, error) {
 	}
 	return append(elements, element), nil
 }
+
+// GrowByDoubling is slices.Grow for a bounded buffer that is filled often. The runtime's steps of a quarter would
+// allocate five times its final size.
+func GrowByDoubling[T any](elements []T, count int) []T {
+	if count <= cap(elements)-len(elements) {
+		return elements
+	}
+	return slices.Grow(elements, count+cap(elements))
+}

@@ -22,7 +22,7 @@ const (
 // serveStage preloads the chunks of request, and then logs them.
 func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.Responder) {
 	r.mutex.RLock()
-	status := r.state.CheckStageable(r.readTimeLocked())
+	status := r.state.CheckStageable(request, r.readTimeLocked())
 	r.mutex.RUnlock()
 	if status == protocol.OK && r.host.mustPauseForExport(request.Group) {
 		status = protocol.Throttled
@@ -69,7 +69,11 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	}
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
-	r.store.SliceWrites(background.StartSchedule(maxSlicedRewriteDuration, background.MinPause))
+	var schedule background.Schedule
+	if r.host.Engine.ServesClients() {
+		schedule = background.StartSchedule(maxSlicedRewriteDuration, background.MinPause)
+	}
+	r.store.SliceWrites(schedule)
 	hadWork, err := r.state.Versions.RewriteNextChunks()
 	if err != nil {
 		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.state.Group.ID, err))

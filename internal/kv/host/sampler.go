@@ -66,7 +66,8 @@ func (s *requestSampler) maybeRecord(request protocol.Request) {
 func isPointRequest(request protocol.Request) bool {
 	switch request := request.(type) {
 	case *protocol.PrepareRequest:
-		return len(request.Writes) <= maxPointRequestKeys
+		return len(request.Writes) <= maxPointRequestKeys &&
+			!slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return write.Kind == protocol.Bulk })
 	case *protocol.ReadRequest:
 		return len(request.Cursors) == 0 && len(request.Keys) <= maxPointRequestKeys
 	}

@@ -15,7 +15,7 @@ func (t *Table) AppendChangeBounds(
 	isRelevant := func(v version) bool {
 		return v.timestamp > after && v.timestamp <= through && v.changed&columns != 0
 	}
-	if slices.ContainsFunc(t.overlays, func(o *overlay) bool { return isRelevant(o.version) && o.span.Contains(key) }) {
+	if slices.ContainsFunc(t.listOverlays(kv.Span{Start: key}), func(o *overlay) bool { return isRelevant(o.version) }) {
 		return nil, false
 	}
 	row := t.findHistory(key)

@@ -60,6 +60,8 @@ type Fetched struct {
 	pairs   []storedPair
 	chunks  map[chunkID]kv.Row
 	builder pageBuilder
+	// chunkReader keeps its buffer.
+	chunkReader protocol.ChunkReader
 	// visit is the method addPair, which is bound only once.
 	visit func([]byte, kv.Row, hlc.Timestamp) bool
 }
@@ -127,25 +129,27 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 	fetched.Reset()
 	epoch := t.epoch.Load()
 	var reader storage.Reader = t.store
-	pinned := t.pins.acquire(timestamp)
+	overlays, pinned := t.publishedOverlays.Load(), t.pins.acquire(timestamp)
 	if pinned != nil {
 		defer pinned.release()
-		reader = pinned.snapshot
+		reader, overlays = pinned.snapshot, pinned.overlays
 	}
 	if err := fetched.fetchRows(reader, keys); err != nil {
 		return err
 	}
 	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
 	for i := range cursors {
-		if err := fetched.fetchPage(reader, &cursors[i]); err != nil {
+		if err := fetched.fetchPage(reader, &cursors[i], overlays); err != nil {
 			return err
 		}
 	}
 	var err error
-	if pinned == nil {
-		err = t.fetchChunks(fetched, keys, cursors)
-	} else {
-		err = overlayView{overlays: pinned.overlays, chunks: reader, fetched: fetched}.applyToFetched(keys, cursors)
+	switch {
+	case overlays == nil:
+	case pinned == nil:
+		err = t.fetchChunks(fetched, overlays, keys, cursors)
+	default:
+		err = overlayView{overlays: overlays, chunks: reader, fetched: fetched}.applyToFetched(keys, cursors)
 	}
 	if err != nil {
 		return err
@@ -225,16 +229,21 @@ func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kv.Span,
 	return emptySpans, nil
 }
 
-func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor) error {
+func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor, overlays *overlaySet) error {
 	if f.visit == nil {
 		f.visit = f.addPair
 	}
 	start := len(f.pairs)
 	f.builder = pageBuilder{remainingRows: max(cursor.Limit, 1), remainingBytes: max(f.pageBytes, 1)}
-	if err := reader.Scan(cursor.Span, cursor.Reverse, f.visit); err != nil {
+	var page storedPage
+	if overlays != nil {
+		page.boundary = overlays.findPageBoundary(*cursor)
+	}
+	span, _ := cursor.Split(page.boundary)
+	if err := reader.Scan(span, cursor.Reverse, f.visit); err != nil {
 		return err
 	}
-	page := storedPage{pairs: slices.Clip(f.pairs[start:])}
+	page.pairs = slices.Clip(f.pairs[start:])
 	if f.builder.isFull() {
 		page.boundary = cursor.GetBoundaryAfter(page.pairs[len(page.pairs)-1].key)
 	}

@@ -20,23 +20,14 @@ const (
 	prefetchedValueBytes = 128
 )
 
-type indexClear struct {
-	span      kv.Span
-	timestamp hlc.Timestamp
-}
-
-// Clear removes the rows of span, which lies in one index, when the flush timestamp reaches
-// timestamp. Until then they stay readable. Versions above timestamp are kept.
+// Clear deletes the rows of span, which lies in one index, at timestamp. Versions above timestamp are kept.
 func (t *Table) Clear(span kv.Span, timestamp hlc.Timestamp) {
-	if timestamp > t.flushed {
-		t.clears = append(t.clears, indexClear{span, timestamp})
-		t.newest = max(t.newest, timestamp)
-	}
+	t.Install([]protocol.Write{protocol.NewClear(span)}, timestamp, timestamp)
 }
 
-// IsClearing reports whether a Clear of span has yet to take effect.
+// IsClearing reports whether a Clear of span has yet to reach storage.
 func (t *Table) IsClearing(span kv.Span) bool {
-	return slices.ContainsFunc(t.clears, func(pending indexClear) bool { return pending.span.Overlaps(span) })
+	return slices.ContainsFunc(t.listOverlays(span), (*overlay).isClear)
 }
 
 // Flush moves the versions at or below through to storage. The caller guarantees that no more can
@@ -47,7 +38,8 @@ func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	for t.flushed <= through {
 		_, isPinned := slices.BinarySearch(pins, t.flushed)
 		if isPinned && t.pins.newest.Load() != int64(t.flushed) {
-			t.pins.add(t.flushed, t.store.NewSnapshot(), t.listFlushedOverlays())
+			overlays := t.publishedOverlays.Load().remove(func(o *overlay) bool { return o.timestamp > t.flushed })
+			t.pins.add(t.flushed, t.store.NewSnapshot(), overlays)
 			// A read that fetched before the pin existed must fetch again before the next step
 			// raises a threshold above it.
 			t.epoch.Add(1)
@@ -116,6 +108,9 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeBuckets(through)
+	if len(clears) > 0 {
+		t.removeOverlays(func(o *overlay) bool { return o.isClear() && o.timestamp <= through })
+	}
 	return nil
 }
 
@@ -204,23 +199,18 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kv.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, candidate := range t.clears {
-		through = min(through, candidate.timestamp)
-	}
 	for _, o := range t.overlays {
-		if !o.isStored && o.timestamp <= through {
+		switch {
+		case o.isStored || o.timestamp > through:
+		case o.isClear():
+			through, clears = o.timestamp, append(clears, o.span)
+		default:
 			through, overlays = o.timestamp, append(overlays, o)
 		}
 	}
 	invariant.Assert(through >= t.flushed, "the flush timestamp never decreases")
 	t.flushed = through
 	t.slab.Shrink()
-	t.clears = slices.DeleteFunc(t.clears, func(candidate indexClear) bool {
-		if candidate.timestamp == through {
-			clears = append(clears, candidate.span)
-		}
-		return candidate.timestamp == through
-	})
 	for index, candidate := range t.buckets {
 		if getBucketEnd(index-1) < through {
 			buckets = append(buckets, candidate.histories)

@@ -15,8 +15,9 @@ import (
 	"regionsql/internal/storage"
 )
 
-// overlay is a committed run of a bulk transaction. Reads apply its chunks on the fly until its
+// overlay is a committed run. Reads apply its chunks on the fly until its
 // rows are rewritten (rewrite.go). For conflicts it counts as a change of every key in its span.
+// One without chunks is a clear: it deletes the rows of its span, and ends with the flush that reaches it.
 type overlay struct {
 	version
 	span kv.Span
@@ -35,17 +36,39 @@ func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
 	}
 }
 
-// addOverlay ignores an overlay that was loaded from storage before the log repeated it.
-func (t *Table) addOverlay(added *overlay) {
-	if !slices.ContainsFunc(t.overlays, func(o *overlay) bool {
-		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
-	}) {
-		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
-		t.publishOverlays()
+func (o *overlay) isClear() bool { return len(o.isRewritten) == 0 }
+
+// installRun adds a committed write of kind protocol.Bulk.
+func (t *Table) installRun(write *protocol.Write, timestamp, preparedAt hlc.Timestamp) {
+	for chunk := range write.ListInlineChunks {
+		t.installWrite(nil, &chunk, CommitOrder{Timestamp: timestamp}, timestamp)
+	}
+	// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
+	if added := newOverlay(write, timestamp); timestamp > t.flushed || timestamp == t.flushed && !added.isClear() {
+		added.preparedAt = preparedAt
+		t.addOverlay(added)
 	}
 }
 
-func (t *Table) publishOverlays() { t.publishedOverlays.Store(new(slices.Clone(t.overlays))) }
+// addOverlay ignores an overlay that was loaded from storage before the log repeated it.
+func (t *Table) addOverlay(added *overlay) {
+	if added.isClear() || !slices.ContainsFunc(t.listOverlays(added.span), func(o *overlay) bool {
+		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
+	}) {
+		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
+		t.publishedOverlays.Store(t.publishedOverlays.Load().add(added))
+	}
+}
+
+func (t *Table) removeOverlays(isRemoved func(*overlay) bool) {
+	t.overlays = slices.DeleteFunc(t.overlays, isRemoved)
+	t.publishedOverlays.Store(t.publishedOverlays.Load().remove(isRemoved))
+}
+
+// listOverlays is overlaySet.listOverlapping. It needs no mutex.
+func (t *Table) listOverlays(span kv.Span) []*overlay {
+	return t.publishedOverlays.Load().listOverlapping(span)
+}
 
 func (t *Table) countOverlaysThrough(timestamp hlc.Timestamp) int {
 	return sort.Search(len(t.overlays), func(i int) bool { return t.overlays[i].timestamp > timestamp })
@@ -53,16 +76,16 @@ func (t *Table) countOverlaysThrough(timestamp hlc.Timestamp) int {
 
 // overlayView applies overlays to the stored rows of the table or of a pin.
 type overlayView struct {
-	overlays []*overlay
+	overlays *overlaySet
 	chunks   storage.Reader
-	// table is nil for a pin.
+	// table is nil for a pin, which has no clears.
 	table *Table
 	// fetched may already have the stored chunks that a read needs.
 	fetched *Fetched
 }
 
 func (t *Table) getOverlayView(fetched *Fetched) overlayView {
-	return overlayView{t.overlays, t.store, t, fetched}
+	return overlayView{t.publishedOverlays.Load(), t.store, t, fetched}
 }
 
 func (v overlayView) findHistory(key []byte) *history {
@@ -87,24 +110,58 @@ type chunkID struct {
 	index   int
 }
 
-// maxFetchedChunksPerPage bounds the chunks that are fetched for one page. A page that overlaps more, as in
-// a span that a run fills with new rows, reads under the mutex the few that it needs.
-const maxFetchedChunksPerPage = 64
+// A page spans at most maxChunksPerPage chunks of each overlay, and fewer if that is enough for its limit at
+// expectedRowsPerChunk.
+const (
+	maxChunksPerPage     = 128
+	expectedRowsPerChunk = 16
+)
+
+// findPageBoundary returns the boundary beyond which the page of cursor needs no stored row, or nil. Without it,
+// each page of a span that overlays fill with new rows would search the whole rest of the span for stored ones.
+func (s *overlaySet) findPageBoundary(cursor protocol.Cursor) (boundary []byte) {
+	chunkCount := min(2+cursor.Limit/expectedRowsPerChunk, maxChunksPerPage)
+	for _, o := range s.listOverlapping(cursor.Span) {
+		if o.isClear() {
+			continue
+		}
+		first, last := o.findChunks(cursor.Span)
+		candidate := o.getChunkSpan(min(first+chunkCount-1, last)).End
+		if cursor.Reverse {
+			candidate = o.getChunkSpan(max(last-chunkCount+1, first)).Start
+		}
+		if bytes.Compare(cursor.Span.Start, candidate) < 0 && bytes.Compare(candidate, cursor.Span.End) < 0 {
+			boundary = candidate
+			cursor.Span, _ = cursor.Split(boundary)
+		}
+	}
+	return boundary
+}
 
 // fetchChunks loads the stored chunks that overlap the fetched rows and pages.
-func (t *Table) fetchChunks(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor) error {
-	published := t.publishedOverlays.Load()
-	if published == nil {
-		return nil
+func (t *Table) fetchChunks(fetched *Fetched, overlays *overlaySet, keys [][]byte, cursors []protocol.Cursor) (err error) {
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = t.fetchChunksOfSpan(fetched, overlays, kv.Span{Start: keys[i]})
 	}
-	for _, o := range *published {
-		for _, index := range o.listChunksToFetch(fetched, keys, cursors) {
-			if fetched.chunks == nil {
-				fetched.chunks = map[chunkID]kv.Row{}
+	for i := 0; i < len(cursors) && err == nil; i++ {
+		covered, _ := cursors[i].Split(fetched.pages[i].boundary)
+		err = t.fetchChunksOfSpan(fetched, overlays, covered)
+	}
+	return err
+}
+
+func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span kv.Span) error {
+	for _, o := range overlays.listOverlapping(span) {
+		for index, last := o.findChunks(span); index <= last; index++ {
+			if _, isFetched := fetched.chunks[chunkID{o, index}]; isFetched || o.isRewritten[index].Load() {
+				continue
 			}
 			chunk, _, err := t.store.GetInArena(o.getChunkKey(index), fetched.Memory.Bytes)
 			if err != nil {
 				return err
+			}
+			if fetched.chunks == nil {
+				fetched.chunks = map[chunkID]kv.Row{}
 			}
 			fetched.chunks[chunkID{o, index}] = chunk
 		}
@@ -112,61 +169,60 @@ func (t *Table) fetchChunks(fetched *Fetched, keys [][]byte, cursors []protocol.
 	return nil
 }
 
-func (o *overlay) listChunksToFetch(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor) (indexes []int) {
-	for _, key := range keys {
-		if o.span.Contains(key) {
-			indexes = append(indexes, o.findChunk(key))
-		}
-	}
-	for i, cursor := range cursors {
-		covered, _ := cursor.Split(fetched.pages[i].boundary)
-		if !o.span.Overlaps(covered) {
-			continue
-		}
-		first, last := max(o.findChunk(covered.Start), 0), max(o.findChunk(covered.End), 0)
-		for index := first; index <= last && last-first < maxFetchedChunksPerPage; index++ {
-			indexes = append(indexes, index)
-		}
-	}
-	slices.Sort(indexes)
-	return slices.DeleteFunc(slices.Compact(indexes), func(index int) bool { return o.isRewritten[index].Load() })
+// findChunks returns the indexes of the first and the last chunk that may overlap span. For a clear, last is -1.
+func (o *overlay) findChunks(span kv.Span) (first, last int) {
+	first = max(o.findChunk(span.Start), 0)
+	return first, min(max(first, o.findChunk(span.End)), len(o.isRewritten)-1)
 }
 
 // visitChunk calls visit for each change in a chunk until it returns false. A missing chunk has been
-// rewritten.
+// rewritten. The change may lie in the slab.
 func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.ChunkReader) bool) error {
 	if v.table != nil && o.isRewritten[index].Load() {
 		return nil
 	}
-	key := o.getChunkKey(index)
-	chunk, isFetched := v.fetched.chunks[chunkID{o, index}]
-	var err error
-	if !isFetched {
-		chunk, _, err = v.chunks.Get(key)
-	}
-	chunk = v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk}, v.fetched.Memory.Bytes)
-	reader := protocol.ChunkReader{Rest: chunk}
+	chunk, err := v.readChunk(o, index)
+	reader := &v.fetched.chunkReader
+	reader.Rest, reader.Key = chunk, reader.Key[:0]
 	for err == nil && len(reader.Rest) > 0 {
 		if !reader.Next() {
 			return codec.ErrMalformed
 		}
-		if !visit(&reader) {
+		if !visit(reader) {
 			break
 		}
 	}
 	return err
 }
 
+func (v overlayView) readChunk(o *overlay, index int) (chunk []byte, err error) {
+	key := o.getChunkKey(index)
+	if staged := v.findHistory(key); staged != nil {
+		if newest := staged.replacements.combine(0, o.timestamp); newest.timestamp != 0 {
+			return newest.row, nil
+		}
+	}
+	chunk, isFetched := v.fetched.chunks[chunkID{o, index}]
+	if !isFetched {
+		chunk, _, err = v.chunks.Get(key)
+	}
+	return chunk, err
+}
+
 // getRow returns the row of key at probe.Timestamp. row may be nil.
 func (v overlayView) getRow(
 	key []byte, row *history, stored storedRow, probe *Probe, memory *arena.Arena[byte],
 ) kv.Row {
-	for _, o := range v.overlays {
-		if o.timestamp <= probe.Timestamp && o.span.Contains(key) {
+	for _, o := range v.overlays.listOverlapping(kv.Span{Start: key}) {
+		switch {
+		case o.timestamp > probe.Timestamp:
+		case o.isClear():
+			stored = storedRow{timestamp: o.timestamp}
+		default:
 			probe.Err = cmp.Or(probe.Err, v.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {
 				order := bytes.Compare(change.Key, key)
 				if order == 0 {
-					stored = o.apply(change, row, stored)
+					stored = v.applyChange(o, change, row, stored)
 				}
 				return order < 0
 			}))
@@ -175,57 +231,102 @@ func (v overlayView) getRow(
 	return row.getRow(probe.Timestamp, stored, memory)
 }
 
-func (o *overlay) apply(change *protocol.ChunkReader, row *history, stored storedRow) storedRow {
-	return storedRow{change.Apply(nil, row.getRow(o.timestamp, stored, nil)), o.timestamp}
+func (v overlayView) applyChange(o *overlay, change *protocol.ChunkReader, row *history, stored storedRow) storedRow {
+	changed := change.Apply(nil, row.getRow(o.timestamp, stored, nil))
+	if changed != nil && change.ReplacesRow() {
+		changed = append(v.fetched.allocateBytes(len(changed)), changed...)
+	}
+	return storedRow{changed, o.timestamp}
 }
 
+// applyAllToPage returns page as if the overlays had been rewritten. A deleted row stays, as nil. If they add many
+// rows, the result covers less than page.
 func (v overlayView) applyAllToPage(page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
-	for _, o := range v.overlays {
-		page = v.applyToPage(o, page, cursor, probe)
+	covered, _ := cursor.Split(page.boundary)
+	for _, o := range v.overlays.listOverlapping(covered) {
+		covered, _ = cursor.Split(page.boundary)
+		switch _, changed, _ := covered.Cut(o.span); {
+		case o.timestamp > probe.Timestamp || changed.IsEmpty():
+			continue
+		case o.isClear():
+			page.pairs = v.applyClear(o, page.pairs, changed, cursor)
+		default:
+			page.pairs = v.applyRun(o, page.pairs, changed, cursor, probe)
+		}
+		if len(page.pairs) > cursor.Limit {
+			page.pairs = page.pairs[:cursor.Limit]
+			page.boundary = cursor.GetBoundaryAfter(page.pairs[cursor.Limit-1].key)
+		}
 	}
 	return page
 }
 
-// applyToPage returns page as if o had been rewritten. A deleted row stays, as nil. If o adds many
-// rows, the result covers less than page.
-func (v overlayView) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
-	covered, _ := cursor.Split(page.boundary)
-	if o.timestamp > probe.Timestamp || !o.span.Overlaps(covered) {
-		return page
-	}
-	page.pairs = slices.Clone(page.pairs)
-	compareKeys := func(a, b storedPair) int {
-		if cursor.Reverse {
-			a, b = b, a
+// applyClear returns pairs after o has deleted the rows of span. A row that has only versions gets a pair too, whose
+// timestamp hides those that o follows.
+func (v overlayView) applyClear(o *overlay, pairs []storedPair, span kv.Span, cursor *protocol.Cursor) []storedPair {
+	deleted := storedRow{timestamp: o.timestamp}
+	var added []storedPair
+	for row := range v.table.listHistories(span, cursor.Reverse) {
+		if added = append(added, storedPair{[]byte(row.key), deleted}); len(added) > cursor.Limit {
+			break
 		}
-		return bytes.Compare(a.key, b.key)
 	}
-	index, last, step := max(o.findChunk(covered.Start), 0), max(o.findChunk(covered.End), 0), 1
+	pairs = mergePairs(pairs, added, cursor)
+	for i := range pairs {
+		if span.Contains(pairs[i].key) {
+			pairs[i].storedRow = deleted
+		}
+	}
+	return pairs
+}
+
+// applyRun returns pairs after the changes of o in span, or after more of them than the limit of cursor.
+func (v overlayView) applyRun(
+	o *overlay, pairs []storedPair, span kv.Span, cursor *protocol.Cursor, probe *Probe,
+) []storedPair {
+	index, last := o.findChunks(span)
+	step := 1
 	if cursor.Reverse {
 		index, last, step = last, index, -1
 	}
-	var added []storedPair
-	for ; index != last+step && len(added) <= cursor.Limit; index += step {
+	var changed []storedPair
+	for ; index != last+step && len(changed) <= cursor.Limit; index += step {
+		earlierCount := len(changed)
 		probe.Err = cmp.Or(probe.Err, v.visitChunk(o, index, func(change *protocol.ChunkReader) bool {
-			if !covered.Contains(change.Key) {
-				return bytes.Compare(change.Key, covered.End) < 0
+			if !span.Contains(change.Key) {
+				return bytes.Compare(change.Key, span.End) < 0
 			}
-			row := v.findHistory(change.Key)
-			if position, found := slices.BinarySearchFunc(page.pairs, storedPair{key: change.Key}, compareKeys); found {
-				page.pairs[position].storedRow = o.apply(change, row, page.pairs[position].storedRow)
-			} else {
-				added = append(added, storedPair{bytes.Clone(change.Key), o.apply(change, row, storedRow{})})
+			key := append(v.fetched.allocateBytes(len(change.Key)), change.Key...)
+			var stored storedRow
+			position := sort.Search(len(pairs), func(i int) bool { return !cursor.Precedes(pairs[i].key, key) })
+			if position < len(pairs) && bytes.Equal(pairs[position].key, key) {
+				stored = pairs[position].storedRow
 			}
+			changed = append(changed, storedPair{slices.Clip(key), v.applyChange(o, change, v.findHistory(key), stored)})
 			return true
 		}))
+		if cursor.Reverse {
+			slices.Reverse(changed[earlierCount:])
+		}
 	}
-	page.pairs = append(page.pairs, added...)
-	slices.SortFunc(page.pairs, compareKeys)
-	if len(page.pairs) > cursor.Limit {
-		page.pairs = page.pairs[:cursor.Limit]
-		page.boundary = cursor.GetBoundaryAfter(page.pairs[cursor.Limit-1].key)
+	return mergePairs(pairs, changed, cursor)
+}
+
+// mergePairs merges two lists in the order of cursor without changing older. Of equal keys it takes the pair in newer.
+func mergePairs(older, newer []storedPair, cursor *protocol.Cursor) []storedPair {
+	if len(older) == 0 {
+		return newer
 	}
-	return page
+	merged := make([]storedPair, 0, len(older)+len(newer))
+	for _, pair := range newer {
+		for ; len(older) > 0 && !cursor.Precedes(pair.key, older[0].key); older = older[1:] {
+			if !bytes.Equal(older[0].key, pair.key) {
+				merged = append(merged, older[0])
+			}
+		}
+		merged = append(merged, pair)
+	}
+	return append(merged, older...)
 }
 
 // applyToFetched makes the rows and pages of a pinned read reflect the overlays.
@@ -242,7 +343,17 @@ func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor) er
 }
 
 // CountOverlays returns the number of committed runs that are not wholly rewritten.
-func (t *Table) CountOverlays() int { return len(t.overlays) }
+func (t *Table) CountOverlays() (count int) {
+	for _, o := range t.overlays {
+		if !o.isClear() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountOverlaysAt returns the number of overlays that a read of key applies.
+func (t *Table) CountOverlaysAt(key []byte) int { return len(t.listOverlays(kv.Span{Start: key})) }
 
 // UsesChunksOf reports whether a committed run of txn needs its chunks.
 func (t *Table) UsesChunksOf(txn protocol.TxnID) bool {

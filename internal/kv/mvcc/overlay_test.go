@@ -73,7 +73,18 @@ func (m model) generateRun(random *rand.Rand, timestamp hlc.Timestamp) (run []pr
 	return run
 }
 
-// generateLog returns overlapping runs and small writes, one or the other per bucket, and a function that installs them.
+func buildInlineRuns(writes []protocol.Write, rowsPerRun int, timestamp hlc.Timestamp) (runs []protocol.Write) {
+	for part := range slices.Chunk(writes, rowsPerRun) {
+		var builder protocol.RunBuilder
+		for i := range part {
+			builder.Add(&part[i])
+		}
+		runs = append(runs, builder.FinishInline(protocol.Run{Txn: protocol.TxnID{Start: timestamp}, FirstChunkNumber: rowsPerRun * len(runs)}))
+	}
+	return runs
+}
+
+// generateLog returns overlapping runs, clears and small writes, one kind per bucket, and a function that installs them.
 func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay func(*Table)) {
 	var entries []func(*Table)
 	for timestamp := bucketWidth; timestamp < end; timestamp += bucketWidth {
@@ -83,9 +94,24 @@ func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay f
 			entries = append(entries, func(table *Table) { table.Install([]protocol.Write{write.Write}, timestamp, timestamp) })
 			continue
 		}
+		if random.IntN(5) == 0 {
+			first := random.IntN(keyCount)
+			end := first + 1 + random.IntN(keyCount-first)
+			for index := first; index < end; index++ {
+				expected = append(expected, timedWrite{protocol.Write{Key: newKey(index), Changed: kv.AllColumns}, timestamp})
+			}
+			entries = append(entries, func(table *Table) { table.Clear(kv.Span{Start: newKey(first), End: newKey(end)}, timestamp) })
+			continue
+		}
 		run, rowsPerChunk, hasLateCopy := expected.generateRun(random, timestamp), 1+random.IntN(3), random.IntN(4) == 0
 		for _, write := range run {
 			expected = append(expected, timedWrite{write, timestamp})
+		}
+		if random.IntN(2) == 0 {
+			entries = append(entries, func(table *Table) {
+				table.Install(buildInlineRuns(run, 3*rowsPerChunk, timestamp), timestamp, timestamp)
+			})
+			continue
 		}
 		entries = append(entries, func(table *Table) {
 			if installRun(table, run, rowsPerChunk, timestamp); hasLateCopy {
@@ -103,7 +129,7 @@ func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay f
 
 func TestS15FlushesPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
 	const end = 30 * bucketWidth
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		random, table := rand.New(rand.NewPCG(seed, 0)), openTable(t)
 		expected, replay := generateLog(random, end)
 		replay(table)
@@ -147,8 +173,8 @@ func TestS15RestartBetweenRewriteAndDeletionOfChunks(t *testing.T) {
 		expected = append(expected, timedWrite{write, 2 * end})
 	}
 	installRun(table, run, 3, 2*end)
-	batch := table.store.NewBatch()
-	err := errors.Join(table.Flush(3*end, nil), table.applyChunk(table.overlays[0], 1, batch), batch.Commit())
+	batch, reader := table.store.NewBatch(), table.store.NewAscendingReader()
+	err := errors.Join(table.Flush(3*end, nil), table.applyChunk(chunkID{table.overlays[0], 1}, reader, batch), reader.Close(), batch.Commit())
 	table.Reset(3 * end)
 	if err = errors.Join(err, table.LoadOverlays()); err != nil || table.CountOverlays() != 1 {
 		t.Fatalf("got %d overlays and error %v, expected 1 overlay", table.CountOverlays(), err)
@@ -181,6 +207,34 @@ func TestS15IngestedRowsNeverOutliveTheirFlush(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	checkReads(t, table, expected, runTimestamp, random)
 	checkReads(t, recovered, expected, runTimestamp, random)
+}
+
+// spanRecorder is a reader without rows that records the span of its last scan.
+type spanRecorder struct {
+	storage.Reader
+	span kv.Span
+}
+
+func (r *spanRecorder) Scan(span kv.Span, _ bool, _ func([]byte, kv.Row, hlc.Timestamp) bool) error {
+	r.span = span
+	return nil
+}
+
+// Storage skips each row in the scanned span that was ingested after a pin, so wider spans take quadratic time.
+func TestPageOfAnOverlayScansOnlyNearbyStoredRows(t *testing.T) {
+	table, writes := openTable(t), make([]protocol.Write, 20_000)
+	for number := range writes {
+		writes[number] = protocol.Write{Key: newBenchmarkKey(1, uint64(number)), Changed: kv.AllColumns, Value: kv.NewRow(nil)}
+	}
+	table.Install(buildInlineRuns(writes, len(writes), bucketWidth), bucketWidth, bucketWidth)
+	for _, reverse := range []bool{false, true} {
+		var reader spanRecorder
+		cursor := protocol.Cursor{Span: kv.PrefixSpan(writes[0].Key[:kv.IndexPrefixLength]), Reverse: reverse, Limit: 100}
+		err := new(Fetched).fetchPage(&reader, &cursor, table.publishedOverlays.Load())
+		if err != nil || reader.span.Contains(writes[len(writes)/2].Key) {
+			t.Errorf("reverse %t: got the span %x and error %v, expected less than half of the rows", reverse, reader.span, err)
+		}
+	}
 }
 
 // BenchmarkRewriteOverTombstones deletes 50,000 keys in one run and inserts them in the next.

@@ -13,7 +13,7 @@ import (
 type pin struct {
 	snapshot *storage.Snapshot
 	// overlays may have chunks in the snapshot.
-	overlays       []*overlay
+	overlays       *overlaySet
 	referenceCount atomic.Int32
 }
 
@@ -31,7 +31,7 @@ type pinSet struct {
 	pins   map[hlc.Timestamp]*pin
 }
 
-func (s *pinSet) add(timestamp hlc.Timestamp, snapshot *storage.Snapshot, overlays []*overlay) {
+func (s *pinSet) add(timestamp hlc.Timestamp, snapshot *storage.Snapshot, overlays *overlaySet) {
 	added := &pin{snapshot: snapshot, overlays: overlays}
 	added.referenceCount.Store(1)
 	s.mutex.Lock()

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 
@@ -84,30 +85,48 @@ func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) 
 	return spans
 }
 
-// RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
+// RewriteNextChunks rewrites one batch of the oldest overlays, and reports whether there
 // was one. It is called like Flush.
 func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
-	overlays := t.listFlushedOverlays()
-	if len(overlays) == 0 {
+	var chunks []chunkID
+	var newest hlc.Timestamp
+	for _, o := range t.listFlushedOverlays() {
+		if len(chunks) >= maxBatchChunks {
+			break
+		}
+		if len(chunks) > 0 && t.overlapsEarlierOverlay(o) {
+			continue
+		}
+		for o.isRewritten[o.nextChunk].Load() {
+			o.nextChunk++
+		}
+		for index := o.nextChunk; index < len(o.isRewritten) && len(chunks) < maxBatchChunks; index++ {
+			if !o.isRewritten[index].Load() {
+				chunks = append(chunks, chunkID{o, index})
+			}
+		}
+		newest = o.timestamp
+	}
+	if len(chunks) == 0 {
 		return false, nil
 	}
-	o := overlays[0]
-	for o.isRewritten[o.nextChunk].Load() {
-		o.nextChunk++
-	}
-	var indexes []int
-	for index := o.nextChunk; index < len(o.isRewritten) && len(indexes) < maxBatchChunks; index++ {
-		if !o.isRewritten[index].Load() {
-			indexes = append(indexes, index)
-		}
-	}
-	_, err = t.rewriteChunks(o, indexes, func(rows *storage.Batch) error {
+	slices.SortFunc(chunks, func(a, b chunkID) int {
+		return cmp.Or(bytes.Compare(a.overlay.span.Start, b.overlay.span.Start), a.index-b.index)
+	})
+	_, err = t.rewriteChunks(chunks, func(rows *storage.Batch) error {
 		if rows.CountBytes() >= minIngestedBytes {
-			return rows.Ingest(o.timestamp)
+			return rows.Ingest(newest)
 		}
 		return rows.Commit()
 	})
 	return true, err
+}
+
+// overlapsEarlierOverlay also counts one with the same timestamp as o.
+func (t *Table) overlapsEarlierOverlay(o *overlay) bool {
+	return slices.ContainsFunc(t.listOverlays(o.span), func(other *overlay) bool {
+		return other != o && other.timestamp <= o.timestamp
+	})
 }
 
 // rewriteSpans applies every chunk of overlays that must precede a later change of spans, which are sorted
@@ -118,13 +137,13 @@ func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
 		if len(indexes) == 0 {
 			continue
 		}
-		chunkSpans := make([]kv.Span, len(indexes))
+		chunks, chunkSpans := make([]chunkID, len(indexes)), make([]kv.Span, len(indexes))
 		for i, index := range indexes {
-			chunkSpans[i] = o.getChunkSpan(index)
+			chunks[i], chunkSpans[i] = chunkID{o, index}, o.getChunkSpan(index)
 		}
 		err := t.rewriteSpans(overlays[:position], chunkSpans)
-		for len(indexes) > 0 && err == nil {
-			indexes, err = t.rewriteChunks(o, indexes, (*storage.Batch).Commit)
+		for len(chunks) > 0 && err == nil {
+			chunks, err = t.rewriteChunks(chunks, (*storage.Batch).Commit)
 		}
 		if err != nil {
 			return err
@@ -142,8 +161,7 @@ func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
 		affected = []kv.Span{o.span}
 	}
 	for _, span := range affected {
-		first := max(o.findChunk(span.Start), 0)
-		for index, last := first, max(first, o.findChunk(span.End)); index <= last; index++ {
+		for index, last := o.findChunks(span); index <= last; index++ {
 			if !o.isRewritten[index].Load() {
 				indexes = append(indexes, index)
 			}
@@ -173,15 +191,19 @@ func (o *overlay) getChunkSpan(index int) kv.Span {
 }
 
 // rewriteChunks applies and deletes one batch of chunks that overlap none of an earlier overlay, and
-// returns the rest. The overlay is removed with its last chunk.
-func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Batch) error) (rest []int, err error) {
-	rows, deletions, count := t.store.NewBatch(), t.store.NewBatch(), 0
-	for ; count < min(len(indexes), maxBatchChunks) && rows.CountBytes() < maxBatchBytes; count++ {
-		if err := t.applyChunk(o, indexes[count], rows); err != nil {
-			return nil, err
+// returns the rest. An overlay is removed with its last chunk.
+func (t *Table) rewriteChunks(chunks []chunkID, commit func(*storage.Batch) error) (rest []chunkID, err error) {
+	rows, deletions, reader, count := t.store.NewBatch(), t.store.NewBatch(), t.store.NewAscendingReader(), 0
+	for ; err == nil && count < min(len(chunks), maxBatchChunks) && rows.CountBytes() < maxBatchBytes; count++ {
+		if count > 0 && !chunks[count].overlay.sharesTableWith(chunks[count-1].overlay) {
+			rows.EndTable()
 		}
-		deletions.Delete(o.getChunkKey(indexes[count]))
+		err = t.applyChunk(chunks[count], reader, rows)
+		deletions.Delete(chunks[count].overlay.getChunkKey(chunks[count].index))
 		t.store.Yield()
+	}
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return nil, err
 	}
 	if err := commit(rows); err != nil {
 		return nil, err
@@ -189,25 +211,35 @@ func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Ba
 	// A read that fetched the old rows must not find their chunk gone.
 	t.mutex.Lock()
 	t.epoch.Add(1)
-	for _, index := range indexes[:count] {
-		o.isRewritten[index].Store(true)
+	for _, chunk := range chunks[:count] {
+		o := chunk.overlay
+		o.isRewritten[chunk.index].Store(true)
+		if o.rewrittenCount++; o.isWhollyRewritten() {
+			deletions.Delete(o.run.GetDescriptorKey())
+		}
 	}
-	o.rewrittenCount += count
-	if o.rewrittenCount == len(o.isRewritten) {
-		t.overlays = slices.DeleteFunc(t.overlays, func(candidate *overlay) bool { return candidate == o })
-		t.publishOverlays()
-		deletions.Delete(o.run.GetDescriptorKey())
-	}
+	t.removeOverlays((*overlay).isWhollyRewritten)
 	t.mutex.Unlock()
-	return indexes[count:], deletions.Commit()
+	return chunks[count:], deletions.Commit()
 }
 
-func (t *Table) applyChunk(o *overlay, index int, batch *storage.Batch) error {
-	chunk, _, err := t.store.BypassCache().Get(o.getChunkKey(index))
+// sharesTableWith is true for inline runs of one index. They are small, and usually have no rows between them.
+func (o *overlay) sharesTableWith(previous *overlay) bool {
+	return o == previous ||
+		o.run.StagedAt == 0 && previous.run.StagedAt == 0 && indexPrefix(o.span.Start) == indexPrefix(previous.span.Start)
+}
+
+func (o *overlay) isWhollyRewritten() bool {
+	return !o.isClear() && o.rewrittenCount == len(o.isRewritten)
+}
+
+func (t *Table) applyChunk(id chunkID, chunks *storage.AscendingReader, batch *storage.Batch) error {
+	o, index := id.overlay, id.index
+	chunk, err := chunks.Get(o.getChunkKey(index))
 	if err != nil {
 		return err
 	}
-	reader, buffer := protocol.ChunkReader{Rest: chunk}, make([]byte, 0, 1<<10)
+	reader, buffer := protocol.ChunkReader{Rest: chunk, Key: make([]byte, 0, 64)}, make([]byte, 0, 1<<10)
 	hasChange := reader.Next()
 	write := func(stored kv.Row) {
 		if row := reader.Apply(buffer, stored); row != nil {

@@ -34,15 +34,14 @@ type Table struct {
 	intents intentSet
 	// overlays is sorted by timestamp.
 	overlays []*overlay
-	// publishedOverlays is a copy of overlays for Fetch, which holds no mutex.
-	publishedOverlays atomic.Pointer[[]*overlay]
+	// publishedOverlays indexes overlays, also for Fetch, which holds no mutex.
+	publishedOverlays atomic.Pointer[overlaySet]
 	pendingRuns       []pendingRun
 	// buckets lists the histories that have a version in each bucketWidth interval.
 	buckets map[int64]*bucket
 	// spareBuckets and flushedRows keep memory for reuse. The latter belongs to Flush.
 	spareBuckets []*bucket
 	flushedRows  []bucketEntry
-	clears       []indexClear
 	// byteCount estimates the memory of the versions.
 	byteCount int
 
@@ -66,9 +65,9 @@ func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
 	t.slab, t.intents = arena.Slab{}, intentSet{}
 	t.indexes, t.overlays, t.pendingRuns = map[indexPrefix]*index{}, nil, nil
-	t.buckets, t.clears, t.byteCount = map[int64]*bucket{}, nil, 0
+	t.buckets, t.byteCount = map[int64]*bucket{}, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
-	t.publishOverlays()
+	t.publishedOverlays.Store(nil)
 	t.pins.retain(nil)
 }
 
@@ -107,9 +106,8 @@ func (t *Table) InstallCommit(writes []protocol.Write, order CommitOrder, prepar
 func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOrder, preparedAt hlc.Timestamp) {
 	timestamp := order.Timestamp
 	t.newest = max(t.newest, timestamp)
-	// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
-	if write.Kind == protocol.Bulk && timestamp >= t.flushed {
-		t.addOverlay(newOverlay(write, timestamp))
+	if write.Kind == protocol.Bulk {
+		t.installRun(write, timestamp, preparedAt)
 		return
 	}
 	if timestamp <= t.flushed {
@@ -139,8 +137,8 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 			next = min(next, oldest.intent.Timestamp)
 		}
 	}
-	for _, o := range t.overlays {
-		if o.timestamp > after && o.changed&columns != 0 && o.span.Overlaps(span) {
+	for _, o := range t.listOverlays(span) {
+		if o.timestamp > after && o.changed&columns != 0 {
 			next = min(next, o.timestamp)
 		}
 	}

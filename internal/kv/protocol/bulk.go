@@ -20,14 +20,17 @@ var StagingSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xF
 var RunDescriptorSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 1))
 
 // GetStagingSpan returns the span of txn's chunks.
-func GetStagingSpan(txn TxnID) kv.Span {
-	prefix := binary.BigEndian.AppendUint32(StagingSpan.Start, uint32(txn.Gateway))
-	return kv.PrefixSpan(binary.BigEndian.AppendUint64(prefix, uint64(txn.Start)))
+func GetStagingSpan(txn TxnID) kv.Span { return kv.PrefixSpan(getStagingPrefix(txn)) }
+
+// getStagingPrefix returns a prefix with the capacity of a whole key.
+func getStagingPrefix(txn TxnID) []byte {
+	prefix := append(make([]byte, 0, kv.IndexPrefixLength+4+8+8), StagingSpan.Start...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(prefix, uint32(txn.Gateway)), uint64(txn.Start))
 }
 
 // GetStagingKey returns the key of a chunk.
 func GetStagingKey(txn TxnID, chunkNumber int) []byte {
-	return binary.BigEndian.AppendUint64(GetStagingSpan(txn).Start, uint64(chunkNumber))
+	return binary.BigEndian.AppendUint64(getStagingPrefix(txn), uint64(chunkNumber))
 }
 
 // ParseStagingKey returns the transaction of a staging key.
@@ -77,67 +80,13 @@ func (r *StageRequest) Route() (kv.GroupID, transport.Method) { return r.Group, 
 
 // Code implements codec.Message.
 func (r *StageRequest) Code(c *codec.Codec) {
+	byteCount := 0
+	for _, chunk := range r.Chunks {
+		byteCount += len(chunk) + binary.MaxVarintLen32
+	}
+	c.Grow(byteCount)
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
 	codec.Int(c, &r.FirstChunkNumber)
 	codec.Slice(c, &r.Chunks, codec.Bytes)
-}
-
-// chunkEntry is one change in a chunk. Its key shares sharedLength bytes with the previous one.
-type chunkEntry struct {
-	sharedLength uint32
-	keySuffix    []byte
-	changed      kv.ColumnSet
-	// fields has the changed columns only. It is nil for a deletion.
-	fields kv.Row
-}
-
-func (e *chunkEntry) Code(c *codec.Codec) {
-	codec.Uint(c, &e.sharedLength)
-	codec.Bytes(c, &e.keySuffix)
-	codeColumns(c, &e.changed)
-	codec.Bytes(c, &e.fields)
-}
-
-// AppendToChunk appends a Replace to chunk. previousKey is the chunk's last key, or nil.
-func AppendToChunk(chunk, previousKey []byte, write *Write) []byte {
-	shared := 0
-	for shared < min(len(previousKey), len(write.Key)) && previousKey[shared] == write.Key[shared] {
-		shared++
-	}
-	entry := chunkEntry{uint32(shared), write.Key[shared:], write.Changed, write.Value}
-	if write.Changed&kv.Existence == 0 {
-		entry.fields = kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
-	}
-	return codec.Append(chunk, &entry)
-}
-
-// ChunkReader iterates over the changes in a chunk.
-type ChunkReader struct {
-	Rest []byte
-	// Key is the current key. Next overwrites it.
-	Key   []byte
-	entry chunkEntry
-}
-
-// Next advances to the next change. Rest is not empty after a false result if the chunk is malformed.
-func (r *ChunkReader) Next() bool {
-	rest, err := codec.DecodePrefix(r.Rest, &r.entry)
-	if err != nil || int(r.entry.sharedLength) > len(r.Key) {
-		return false
-	}
-	r.Rest, r.Key = rest, append(r.Key[:r.entry.sharedLength], r.entry.keySuffix...)
-	return true
-}
-
-// ReplacesRow reports whether the current change is an insertion or a deletion.
-func (r *ChunkReader) ReplacesRow() bool { return r.entry.changed&kv.Existence != 0 }
-
-// Apply returns row after the current change, in buffer's capacity or in the chunk. Applying a change
-// twice has no further effect.
-func (r *ChunkReader) Apply(buffer []byte, row kv.Row) kv.Row {
-	if r.ReplacesRow() {
-		return r.entry.fields
-	}
-	return kv.ReplaceColumns(slices.Grow(buffer, len(row)+len(r.entry.fields)), row, r.entry.fields, r.entry.changed)
 }

@@ -129,7 +129,7 @@ const (
 	Replace WriteKind = iota
 	// Add applies the delta in Value under an escrow hold.
 	Add
-	// Bulk stands for the replacements in a Run.
+	// Bulk stands for the replacements in a Run. Value has its chunks, unless they were staged.
 	Bulk
 	// Patch sets the Changed columns of an existing global row to those of Value. Global writes
 	// reach every node, so their size matters, and they never mix with deltas.

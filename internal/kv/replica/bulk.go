@@ -7,8 +7,11 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// maxOverlayCount bounds a group's committed runs that await their rewrite, since each read checks them all.
-const maxOverlayCount = 128
+// These bound the committed runs that await their rewrite: all of a group, and those that the read of one key applies.
+const (
+	maxOverlayCount = 2048
+	maxOverlayDepth = 32
+)
 
 // stageCommand stores chunks of a bulk transaction. It precedes the commit in the same log, so a
 // replica that knows of the commit has every chunk (S15).
@@ -51,12 +54,22 @@ func (s *State) AppendPreloadTag(tag []byte) {
 // the memory to other transactions.
 func (s *State) HasBackgroundMemory() bool { return s.Versions.ByteCount() <= maxUnflushedBytes/2 }
 
-// CheckStageable returns the status with which to refuse chunks before they are preloaded, or OK. It only reads.
-func (s *State) CheckStageable(now Instant) protocol.Status {
-	switch {
-	case !now.HasLease:
+// AcceptsRun reports whether the group has room for a run that contains key.
+func (s *State) AcceptsRun(key []byte) bool {
+	return s.HasBackgroundMemory() && s.Versions.CountOverlays() < maxOverlayCount &&
+		s.Versions.CountOverlaysAt(key) < maxOverlayDepth
+}
+
+// CheckStageable returns the status with which to refuse request before it is preloaded, or OK. It only reads.
+func (s *State) CheckStageable(request *protocol.StageRequest, now Instant) protocol.Status {
+	if !now.HasLease {
 		return protocol.NotLeader
-	case !s.HasBackgroundMemory() || s.Versions.CountOverlays() > maxOverlayCount:
+	}
+	var first protocol.ChunkReader
+	if len(request.Chunks) > 0 {
+		first.Rest = request.Chunks[0]
+	}
+	if first.Next(); !s.AcceptsRun(first.Key) {
 		return protocol.Throttled
 	}
 	return protocol.OK

@@ -39,7 +39,7 @@ func (s *State) CheckWritable(reads []protocol.Read, writes []protocol.Write, no
 
 // LockExclusively takes the lock of a write that is no delta, and names its changed columns.
 func (s *State) LockExclusively(owner *lock.Owner, write *protocol.Write) (protocol.Status, *lock.Conflict) {
-	if write.Kind == protocol.Bulk && owner.CreatedAt > write.Run.StagedAt {
+	if write.IsStagedRun() && owner.CreatedAt > write.Run.StagedAt {
 		// Chunks may have been cleared while the transaction had no owner.
 		return protocol.Conflict, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/tidwall/btree"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -64,26 +65,16 @@ func (b *writeBuffer) recycle() {
 // getPosition returns the position after all writes so far.
 func (b *writeBuffer) getPosition() int {
 	if b.spilled != nil {
-		return b.spilled.count
+		return b.spilled.getPosition()
 	}
 	return len(b.entries)
 }
 
 // spill moves the buffer to disk, unless it is there.
-func (b *writeBuffer) spill(engine *storage.Engine) error {
-	if b.spilled != nil {
-		return nil
+func (b *writeBuffer) spill(engine *storage.Engine, memoryBudgetBytes int) {
+	if b.spilled == nil {
+		*b = writeBuffer{spilled: newSpilledWrites(b, engine, memoryBudgetBytes)}
 	}
-	scratch, err := engine.NewScratch()
-	if err != nil {
-		return err
-	}
-	spilled := &spilledWrites{scratch: scratch}
-	for _, entry := range b.entries {
-		spilled.add(entry.Write)
-	}
-	*b = writeBuffer{spilled: spilled}
-	return nil
 }
 
 // find returns key's last entry before position, or nil.
@@ -122,7 +113,7 @@ func (b *writeBuffer) add(added bufferedWrite) {
 		added.previous = previous
 		added.Changed |= b.entries[previous].Changed
 	}
-	b.entries = append(b.entries, added)
+	b.entries = append(memory.GrowByDoubling(b.entries, 1), added)
 }
 
 // truncate drops the entries from position on, and returns their size.
@@ -145,10 +136,6 @@ func (b *writeBuffer) truncate(position int) (byteCount int) {
 
 // listFinal iterates in key order over each key's last entry.
 func (b *writeBuffer) listFinal(yield func(*bufferedWrite) bool) {
-	if b.spilled != nil {
-		b.spilled.listFinal(yield)
-		return
-	}
 	b.listInSpan(storage.AllKeys, false, b.getPosition())(yield)
 }
 

@@ -20,12 +20,12 @@ import (
 // their groups in chunks, and is then a global commit of the runs that name those (S15).
 const (
 	defaultMemoryBudgetBytes = 4 << 20
-	// chunkBytes bounds what a read decodes to find one change, and keeps most chunks in the page cache.
-	chunkBytes = 1280
 	// stageRequestBytes and maxStageRequestsInFlight bound the chunks that are on their way. A request
 	// can take two round trips between regions: one to preload it and one to log it.
 	stageRequestBytes        = 120 << 10
 	maxStageRequestsInFlight = 64
+	// maxExactReadCount is the number of reads above which a bulk transaction condenses them before its commit.
+	maxExactReadCount = 1024
 	// maxRunBytes bounds the chunk lists in a commit, which allows about 6 GB of changes.
 	maxRunBytes = 128 << 20
 )
@@ -40,9 +40,7 @@ func (t *transaction) enforceMemoryBudget() error {
 	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly && !t.options.ForbidsBulk {
 		t.condenseReads()
 		t.byteCount = 0
-		if err := t.writes.spill(t.gateway.host.Engine); err != nil {
-			return t.fail(describeSpillError(err))
-		}
+		t.writes.spill(t.gateway.host.Engine, t.gateway.memoryBudgetBytes)
 		if t.gateway.hasDiskSpace != nil && !t.gateway.hasDiskSpace(t.writes.spilled.hasGrowth) {
 			return t.fail(newDiskFullError(t.gateway.host.Node))
 		}
@@ -128,12 +126,10 @@ type stager struct {
 	// rowSizes has the size of the rows that each group will write when it applies its chunks.
 	rowSizes map[kv.GroupID]*storedSizeEstimator
 
-	// run is the open run. It takes keys of the same index below limit, which lie in group.
-	run     protocol.Write
-	group   kv.GroupID
+	// run is the open run, or nil. Its builder takes keys of the same index below limit, which lie in its group.
+	run     *protocol.Run
+	builder protocol.RunBuilder
 	limit   []byte
-	chunk   []byte
-	lastKey []byte
 
 	chunkCount int
 	// requests holds those without a response, of which startedCount are sent. The last has requestBytes.
@@ -150,6 +146,9 @@ type stageCall struct {
 
 // stageWrites returns the writes that stand for the transaction in its commit.
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
+	if len(t.reads.spans) > maxExactReadCount {
+		t.condenseReads()
+	}
 	s := stager{txn: t, rowSizes: map[kv.GroupID]*storedSizeEstimator{}}
 	for written := range t.writes.listFinal {
 		if err := t.gateway.checkGrowth(&written.Write); err != nil {
@@ -177,54 +176,50 @@ func (s *stager) add(write *protocol.Write) {
 	if bytes.Compare(write.Key, s.limit) >= 0 {
 		s.closeRun()
 		rest := kv.Span{Start: write.Key, End: kv.PrefixSpan(write.Key[:kv.IndexPrefixLength]).End}
-		s.group, s.limit = s.txn.gateway.router.RouteSpan(rest, false)
-		if s.limit == nil {
+		s.run, s.builder = &protocol.Run{Txn: s.txn.id, FirstChunkNumber: s.chunkCount}, protocol.RunBuilder{}
+		if s.run.Group, s.limit = s.txn.gateway.router.RouteSpan(rest, false); s.limit == nil {
 			s.limit = rest.End
 		}
-		run := &protocol.Run{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
-		s.run = protocol.Write{Key: write.Key, Kind: protocol.Bulk, Run: run}
 	}
-	if s.chunk == nil {
-		s.run.Run.ChunkStarts = append(s.run.Run.ChunkStarts, bytes.Clone(write.Key))
-		s.chunk, s.lastKey = make([]byte, 0, chunkBytes+chunkBytes/4), nil
-		s.runBytes += len(write.Key)
-	}
-	s.chunk, s.lastKey = protocol.AppendToChunk(s.chunk, s.lastKey, write), write.Key
-	s.run.Changed |= write.Changed
+	s.builder.Add(write)
+	s.queueChunks()
 	if isGrowth(write) {
-		if s.rowSizes[s.group] == nil {
-			s.rowSizes[s.group] = new(storedSizeEstimator)
+		size := s.rowSizes[s.run.Group]
+		if size == nil {
+			size = new(storedSizeEstimator)
+			s.rowSizes[s.run.Group] = size
 		}
-		s.rowSizes[s.group].addRow(write)
-	}
-	if len(s.chunk) >= chunkBytes {
-		s.closeChunk()
+		size.addRow(write)
 	}
 }
 
-func (s *stager) closeChunk() {
-	if s.chunk == nil {
-		return
+// queueChunks moves the builder's complete chunks to requests.
+func (s *stager) queueChunks() {
+	for _, chunk := range s.builder.Chunks {
+		eventloop.DetachIfSlow()
+		if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run || s.requestBytes >= stageRequestBytes {
+			added := &stageCall{run: s.run}
+			added.stage = protocol.StageRequest{Group: s.run.Group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
+			added.Request, added.Group, added.Home = &added.stage, s.run.Group, kv.GetPartition(s.limit).Home
+			s.requests, s.requestBytes = append(s.requests, added), 0
+		}
+		request, first := &s.requests[len(s.requests)-1].stage, protocol.ChunkReader{Rest: chunk}
+		first.Next()
+		request.Chunks = append(request.Chunks, chunk)
+		s.requestBytes, s.runBytes, s.chunkCount = s.requestBytes+len(chunk), s.runBytes+len(first.Key), s.chunkCount+1
 	}
-	eventloop.DetachIfSlow()
-	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
-		added := &stageCall{run: s.run.Run}
-		added.stage = protocol.StageRequest{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
-		added.Request, added.Group, added.Home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
-		s.requests, s.requestBytes = append(s.requests, added), 0
-	}
-	request := &s.requests[len(s.requests)-1].stage
-	request.Chunks = append(request.Chunks, s.chunk)
-	s.requestBytes += len(s.chunk)
-	s.chunk, s.chunkCount = nil, s.chunkCount+1
+	s.builder.Chunks = s.builder.Chunks[:0]
 }
 
 func (s *stager) closeRun() {
-	s.closeChunk()
-	if s.run.Run != nil {
-		s.run.Run.End = append(bytes.Clone(s.lastKey), 0)
-		s.writes = append(s.writes, s.run)
+	if s.run == nil {
+		return
 	}
+	write := s.builder.Finish(*s.run)
+	// The responses set StagedAt through s.run.
+	*s.run, write.Run = *write.Run, s.run
+	s.writes = append(s.writes, write)
+	s.queueChunks()
 }
 
 // sendRequests starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.

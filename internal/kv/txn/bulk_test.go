@@ -308,3 +308,41 @@ func TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters(t *testing.T) 
 		expectEqual(c, "last row", c.begin(5).get(last), 11)
 	})
 }
+
+// lockInsertedKeys checks every step-th key from first on as an insert does, and returns the number of existing rows.
+func (c *client) lockInsertedKeys(first, step int) (rowCount int) {
+	keys := make([][]byte, 4096)
+	for i := range keys {
+		keys[i] = newNumberedKey(partitionA, first+i*step)
+	}
+	rows := make([]kv.Row, len(keys))
+	c.cluster.expectCode(c.runStatement(func() error {
+		return c.Get(c.cluster.Context(), keys, kv.ReadOptions{Lock: kv.LockWait, IsForInsert: true, SeeStatementWrites: true}, rows)
+	}), "")
+	return len(slices.DeleteFunc(rows, func(row kv.Row) bool { return row == nil }))
+}
+
+func TestOrderedInsertFindsCommittedAndOwnRowsAndLocksItsKeys(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first := c.begin(2)
+		c.expectCode(first.Put(newNumberedKey(partitionA, 100), newRow(1), kv.AllColumns), "")
+		if rowCount := first.lockInsertedKeys(0, 1); rowCount != 1 {
+			c.Fatalf("got %d rows, expected the transaction's own", rowCount)
+		}
+		rowCounts := make(chan int, 1)
+		go func() {
+			second := c.begin(2)
+			defer second.Rollback()
+			rowCounts <- second.lockInsertedKeys(0, 2)
+		}()
+		if time.Sleep(time.Second); len(rowCounts) > 0 {
+			c.Fatal("the second insert did not wait for the locks of the first")
+		}
+		first.commit()
+		third := c.begin(2)
+		defer third.Rollback()
+		if waiting, later := <-rowCounts, third.lockInsertedKeys(0, 1); waiting != 1 || later != 1 {
+			c.Fatalf("got %d and %d rows, expected the committed one", waiting, later)
+		}
+	})
+}

@@ -2,63 +2,120 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"iter"
+	"slices"
 	"sort"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/storage"
 )
 
-// spilledWrites is the writeBuffer of a bulk transaction. Each key's value lists its entries.
+// mergedFileCount files of one level are merged into one of the next.
+const mergedFileCount = 8
+
+// spilledWrites is the writeBuffer of a bulk transaction. Each time its recent entries outgrow their budget, they
+// become a sorted file. A read merges the files that may have its keys.
 type spilledWrites struct {
-	scratch *storage.Scratch
-	// count is the next position. A rollback does not lower it, but adds to discarded,
-	// which is sorted and disjoint.
-	count     int
+	engine *storage.Engine
+	// recent has the entries from the position recentStart on.
+	recent                      writeBuffer
+	recentStart                 int
+	recentBytes, maxRecentBytes int
+	// The levels of files never increase along the list.
+	files []*spillFile
+	// discarded has the positions below recentStart that were rolled back. It is sorted and disjoint.
 	discarded []positionRange
 	// covered has every written key. It answers most lookups, as large writes tend to be ordered.
 	covered kv.Cover
 	// hasGrowth is set once isGrowth has held for a write.
 	hasGrowth bool
-	// indexes is sorted by prefix.
-	indexes []*spilledIndex
-	// entry and buffer are reused.
-	entry  spilledEntry
-	buffer []byte
 	// err is the first I/O error. It fails the transaction.
 	err error
 }
 
 type positionRange struct{ first, end int }
 
-type spilledEntry struct {
-	position int
-	write    protocol.Write
+// newSpilledWrites moves the entries of buffer to a file.
+func newSpilledWrites(buffer *writeBuffer, engine *storage.Engine, maxRecentBytes int) *spilledWrites {
+	s := &spilledWrites{engine: engine, recent: *buffer, maxRecentBytes: maxRecentBytes}
+	for i := range buffer.entries {
+		s.recordWrite(&buffer.entries[i].Write)
+	}
+	s.flushRecent()
+	return s
 }
 
-func (e *spilledEntry) Code(c *codec.Codec) {
-	codec.Int(c, &e.position)
-	e.write.Code(c)
-}
+func (s *spilledWrites) getPosition() int { return s.recentStart + len(s.recent.entries) }
 
 func (s *spilledWrites) add(write protocol.Write) {
-	s.entry = spilledEntry{s.count, write}
-	s.storeEntry(&s.entry)
-	s.covered.Add(write.Key)
-	s.hasGrowth = s.hasGrowth || isGrowth(&write)
-	s.count++
+	added := bufferedWrite{Write: write}
+	s.recent.add(added)
+	s.recordWrite(&write)
+	if s.recentBytes += added.getSize(); s.recentBytes > s.maxRecentBytes {
+		s.flushRecent()
+	}
 }
 
-func (s *spilledWrites) close() error {
-	return s.scratch.Close()
+func (s *spilledWrites) recordWrite(write *protocol.Write) {
+	s.covered.Add(write.Key)
+	s.hasGrowth = s.hasGrowth || isGrowth(write)
+}
+
+func (s *spilledWrites) flushRecent() {
+	entries, spilled := s.recent.entries, new(spilledEntry)
+	s.addFile(0, func(yield func(*spilledEntry) bool) {
+		for latest := range kv.IterateSpan(&s.recent.latest, storage.AllKeys, false) {
+			for index := latest; index >= 0; index = entries[index].previous {
+				spilled.position, spilled.Write = s.recentStart+index, entries[index].Write
+				if !yield(spilled) {
+					return
+				}
+			}
+		}
+	})
+	s.recentStart, s.recentBytes = s.getPosition(), 0
+	clear(entries)
+	s.recent = writeBuffer{entries: entries[:0]}
+	for first := len(s.files) - mergedFileCount; first >= 0 && s.err == nil; first = len(s.files) - mergedFileCount {
+		merged := slices.Clone(s.files[first:])
+		if merged[0].level != merged[mergedFileCount-1].level {
+			return
+		}
+		s.files = s.files[:first]
+		s.addFile(merged[0].level+1, newFileMerger(s.openCursors(merged, storage.AllKeys, false), false).listEntries)
+		s.err = errors.Join(s.err, closeFiles(merged))
+	}
+}
+
+func (s *spilledWrites) addFile(level int, entries iter.Seq[*spilledEntry]) {
+	if s.err != nil {
+		return
+	}
+	file := &spillFile{level: level}
+	if file.TemporaryFile, s.err = s.engine.CreateTemporaryFile(); s.err == nil {
+		s.files = append(s.files, file)
+		err := file.writeEntries(entries)
+		s.err = errors.Join(s.err, err)
+	}
+}
+
+func (s *spilledWrites) close() error { return closeFiles(s.files) }
+
+func closeFiles(files []*spillFile) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }
 
 // discard hides the entries from position on.
 func (s *spilledWrites) discard(position int) {
-	s.discarded = append(s.discarded[:s.countDiscardedBefore(position)], positionRange{position, s.count})
+	s.recentBytes -= s.recent.truncate(max(position-s.recentStart, 0))
+	if position < s.recentStart {
+		s.discarded = append(s.discarded[:s.countDiscardedBefore(position)], positionRange{position, s.recentStart})
+	}
 }
 
 func (s *spilledWrites) isDiscarded(position int) bool {
@@ -71,11 +128,53 @@ func (s *spilledWrites) countDiscardedBefore(position int) int {
 	return sort.Search(len(s.discarded), func(i int) bool { return s.discarded[i].first >= position })
 }
 
+// find returns the net effect of the entries of key before position, or nil.
 func (s *spilledWrites) find(key []byte, position int) *bufferedWrite {
-	for found := range s.listInSpan(kv.Span{Start: key}, false, position) {
-		return found
+	point := kv.Span{Start: key}
+	if !s.covered.Overlaps(point) {
+		return nil
 	}
-	return nil
+	var net *spilledEntry
+	for _, file := range s.files {
+		if !file.mayOverlap(point) {
+			continue
+		}
+		for cursor := file.openCursor(point, false, &s.err); cursor.entry != nil; cursor.advance() {
+			net = s.addToNetEffect(net, cursor.entry, position)
+		}
+	}
+	return combineWrites(net, s.recent.find(key, max(position-s.recentStart, 0)))
+}
+
+// addToNetEffect returns the net effect of net, which may be nil, and entry, unless that is invisible at position.
+func (s *spilledWrites) addToNetEffect(net, entry *spilledEntry, position int) *spilledEntry {
+	switch {
+	case entry.position >= position || s.isDiscarded(entry.position):
+		return net
+	case net == nil:
+		return entry
+	case net.position > entry.position:
+		net, entry = entry, net
+	}
+	combined := *entry
+	combined.Changed |= net.Changed
+	return &combined
+}
+
+// combineWrites returns the net effect of a key's entries in the files and of its recent ones. Either may be nil.
+// The result has no previous entry.
+func combineWrites(spilled *spilledEntry, recent *bufferedWrite) *bufferedWrite {
+	switch {
+	case recent == nil && spilled != nil:
+		return &spilled.bufferedWrite
+	case recent == nil || spilled == nil && recent.previous < 0:
+		return recent
+	}
+	combined := &bufferedWrite{Write: recent.Write, previous: -1}
+	if spilled != nil {
+		combined.Changed |= spilled.Changed
+	}
+	return combined
 }
 
 // listInSpan iterates in scan order over the net effect of each key's entries before position.
@@ -84,27 +183,36 @@ func (s *spilledWrites) listInSpan(span kv.Span, reverse bool, position int) ite
 		if position == 0 || !s.covered.Overlaps(span) {
 			return
 		}
-		for _, index := range s.indexes {
-			if !index.isKeyed && kv.PrefixSpan(index.prefix).Overlaps(span) {
-				s.convertToKeyed(index)
+		order, files := protocol.Cursor{Reverse: reverse}, newFileMerger(s.openCursors(s.files, span, reverse), reverse)
+		// yieldKey consumes the entries of key in the files.
+		yieldKey := func(key []byte, recent *bufferedWrite) bool {
+			var net *spilledEntry
+			for ; files.entry != nil && bytes.Equal(files.entry.Key, key); files.advance() {
+				net = s.addToNetEffect(net, files.entry, position)
+			}
+			combined := combineWrites(net, recent)
+			return combined == nil || yield(combined)
+		}
+		for recent := range s.recent.listInSpan(span, reverse, max(position-s.recentStart, 0)) {
+			for files.entry != nil && order.Precedes(files.entry.Key, recent.Key) {
+				if !yieldKey(files.entry.Key, nil) {
+					return
+				}
+			}
+			if !yieldKey(recent.Key, recent) {
+				return
 			}
 		}
-		err := s.scratch.Scan(span, reverse, func(_, entries []byte) bool {
-			visible := s.combineEntries(bytes.Clone(entries), position)
-			return visible.Key == nil || yield(visible)
-		})
-		s.err = cmp.Or(s.err, err)
+		for files.entry != nil && yieldKey(files.entry.Key, nil) {
+		}
 	}
 }
 
-func (s *spilledWrites) combineEntries(entries []byte, position int) *bufferedWrite {
-	combined := &bufferedWrite{previous: -1}
-	for entry := new(spilledEntry); len(entries) > 0 && s.err == nil; {
-		entries, s.err = codec.DecodePrefix(entries, entry)
-		if s.err == nil && entry.position < position && !s.isDiscarded(entry.position) {
-			entry.write.Changed |= combined.Changed
-			combined.Write = entry.write
+func (s *spilledWrites) openCursors(files []*spillFile, span kv.Span, reverse bool) (cursors []*spillCursor) {
+	for _, file := range files {
+		if file.mayOverlap(span) {
+			cursors = append(cursors, new(file.openCursor(span, reverse, &s.err)))
 		}
 	}
-	return combined
+	return cursors
 }

@@ -310,8 +310,12 @@ func (r *Reader) cutCSVField(data []byte) (field, rest []byte) {
 
 // cutTextField is cutCSVField for the text format.
 func (r *Reader) cutTextField(data []byte) (field, rest []byte) {
-	start, end := len(r.decoded), 0
-	for end < len(data) && data[end] != r.options.delimiter {
+	start, end, delimiter := len(r.decoded), 0, r.options.delimiter
+	for end < len(data) && data[end] != delimiter && data[end] != '\\' {
+		end++
+	}
+	r.decoded = append(r.decoded, data[:end]...)
+	for end < len(data) && data[end] != delimiter {
 		value, length := data[end], 1
 		if value == '\\' && end+1 == len(data) {
 			data = data[:end] // As in PostgreSQL, a backslash at the end of the input is ignored.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
@@ -233,15 +234,15 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 }
 
 func (b *batch) bufferWrite(key, value []byte, changed kv.ColumnSet) {
-	b.writeBuffer = append(append(b.writeBuffer, key...), value...)
-	b.writes = append(b.writes, pendingWrite{len(key), len(value), changed})
+	b.writeBuffer = append(append(memory.GrowByDoubling(b.writeBuffer, len(key)+len(value)), key...), value...)
+	b.writes = append(memory.GrowByDoubling(b.writes, 1), pendingWrite{len(key), len(value), changed})
 }
 
 // getEntry returns a pointer that is valid until the next call.
 func (b *batch) getEntry(key []byte) *uniqueEntry {
 	position, isNew := b.uniqueKeys.add(key)
 	if isNew {
-		b.uniqueEntries = append(b.uniqueEntries, uniqueEntry{})
+		b.uniqueEntries = append(memory.GrowByDoubling(b.uniqueEntries, 1), uniqueEntry{})
 	}
 	return &b.uniqueEntries[position]
 }
@@ -283,7 +284,7 @@ func (b *batch) findBufferedHome(index *table.Index, key []byte) (home kv.Region
 // claimKey makes row the owner of newKey, on the assumption that unread keys are absent.
 func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (err error) {
 	start := len(b.claimValues)
-	b.claimValues = index.appendDeclaredValues(b.claimValues, row)
+	b.claimValues = index.appendDeclaredValues(memory.GrowByDoubling(b.claimValues, len(index.Columns)), row)
 	values, isOwnHome := b.claimValues[start:], true
 	visitKeyInHomes(index.Index, b.newKey, homes, func(key []byte) bool {
 		entry := b.getEntry(key)
