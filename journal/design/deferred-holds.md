@@ -55,3 +55,10 @@ A follower of an idle group is up to 100 ms behind. So at 10 checkouts a second,
 
 In `TestMixedCartsAtAHighRate`, the 114 cross-region checkouts that lock exactly had 8 retries instead of none, and the p99 of their refusals rose from 568 to 875 ms.
 Ordinary local checkouts were unchanged. With a predictor that trusts one hit and has no penalty, they had 86 retries and one timed out.
+
+## What remains in the gateway
+
+With both changes, `kv/txn` and `kv/router` take 6.4% of the CPU of five regions at 1,200 checkouts a second, and no function of theirs over 0.3%.
+Recycling the plans of cross-region commits, and two early returns, cut their allocations from 3.1 to 1.9 KB per checkout and its queries. Those were not timed.
+
+One message for all prepares of a node was not built: the transport already puts the frames of one turn into one write, and an outcome is one message per node.

@@ -29,3 +29,4 @@
 | [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
 | [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
 | [Release audit](release-audit.md) | The documented promises, checked by separate clients |
+| [Why cross-region checkouts exceed 750 ms](cross-region-tail.md) | Retries after a price change, and why short trials miss |

@@ -155,6 +155,13 @@ func (b *writeBuffer) listInSpan(span kv.Span, reverse bool, position int) iter.
 
 // overlay merges the writes before position into a page of cursor.
 func (b *writeBuffer) overlay(page protocol.Page, cursor *protocol.Cursor, position int) protocol.Page {
+	if position == 0 {
+		return page // This spares a query the variables of mergePage, which escape to the heap.
+	}
+	return b.mergePage(page, cursor, position)
+}
+
+func (b *writeBuffer) mergePage(page protocol.Page, cursor *protocol.Cursor, position int) protocol.Page {
 	covered, _ := cursor.Split(page.Boundary)
 	stored := page.Pairs
 	var merged []kv.Pair

@@ -100,11 +100,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		defer context.AfterFunc(limit, func() { cancel(context.Cause(limit)) })()
 	}
 	clock := t.gateway.host.Clock
-	if t.attempts.HasLocksIn(kv.GlobalGroup) {
-		c.memory = new(commitMemory) // The global leader keeps it, so it would not return to the pool.
-	} else {
-		c.memory = commitMemoryPool.Get().(*commitMemory)
-	}
+	c.memory = commitMemoryPool.Get().(*commitMemory)
 	effects := c.machine.Start(&t.attempts, commit.Options{
 		Region: t.gateway.host.Region, IsBulk: t.isBulk(),
 		Priority: t.getPriority(),
@@ -313,8 +309,7 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 	}
 	err := t.calls.RunCalls(ctx, c.calls, options)
 	for _, sent := range c.calls {
-		// The global leader keeps the lists of a commit.
-		if !sent.IsReusable() || sent.Home == kv.GlobalHome {
+		if !sent.IsReusable() {
 			c.memory.isShared = true
 		}
 		if sent.Response == nil {

@@ -30,6 +30,9 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 // findChangedReadSince is findChangedRead for reads that are valid at origin, which is pinned.
 func (t *transaction) findChangedReadSince(ctx context.Context, reads []protocol.Read, origin, target hlc.Timestamp,
 	isSelected func(*protocol.Read) bool) (*protocol.Read, error) {
+	if len(reads) == 0 {
+		return nil, nil
+	}
 	batch, err := t.readAt(ctx, target, func(batch *readBatch) {
 		for i := range reads {
 			if isSelected(&reads[i]) {

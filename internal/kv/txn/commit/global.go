@@ -12,9 +12,10 @@ import (
 // A global attempt logs the regional participants as pending, and asks the global leader to commit them.
 
 func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
+	// The global leader keeps the lists of the request, and the caller recycles GlobalReads.
 	m.decision = &protocol.CommitRequest{
-		Txn: m.attempts.txn, OldestPrepare: hlc.MaxTimestamp, Reads: m.plan.GlobalReads, Writes: m.plan.GlobalWrites,
-		RequiredLocks: m.plan.GlobalLocks, After: slices.Clone(m.plan.After),
+		Txn: m.attempts.txn, OldestPrepare: hlc.MaxTimestamp, Reads: slices.Clone(m.plan.GlobalReads),
+		Writes: m.plan.GlobalWrites, RequiredLocks: m.plan.GlobalLocks, After: slices.Clone(m.plan.After),
 	}
 	attempt := m.attempts.StartGlobalAttempt()
 	m.clearMessages()
