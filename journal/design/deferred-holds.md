@@ -18,7 +18,10 @@ the cart, the stock, n holds, the order's key, the `DELETE`, the prepare and its
 | | **Lock at the first scan, without waiting** | Chosen. The `DELETE` has real locks, and the request disappears |
 
 A fixed margin does not prevent a wave of failures: 1,000 concurrent buyers all see the same 300 units. So the margin is multiplied by the
-gateway's open deferred holds on the row. With 600 units and 1,000 buyers, in the worst order, two fail.
+gateway's open deferred holds on the row. With 2,100 units and 2,500 buyers, in the worst order, two fail.
+
+A value does not show the granted holds of others, so the margin must also exceed their number. In `workload contention --local-buyers 300 --units 5000`
+on three nodes with zones, a margin of 256 gave 8 and 2 retries in two runs. The chosen 1,024 gave 2 in one run of six, and none in the others. Without deferral there were none.
 
 A deferral changes the order of locks, so it can cause a deadlock that sorted lines would avoid. That needs an exact lock on the row.
 So contention turns deferral off for the whole statement, and not for one row.

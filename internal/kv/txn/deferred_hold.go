@@ -23,7 +23,7 @@ import (
 // The margin grows with the gateway's open deferred holds on the row. So when a row runs out, a gateway has deferred
 // at most one hold for every deferralMargin updates that ran beside them. journal/design/deferred-holds.md has the alternatives.
 const (
-	deferralMargin = 256
+	deferralMargin = 1024
 	// maxRecentRowAge bounds the age of the value that decides a deferral.
 	maxRecentRowAge = 100 * time.Millisecond
 	// These bound the rows that a transaction keeps from its reads.

@@ -113,7 +113,7 @@ func TestDeferredHoldWaitsForAnExclusiveLockAndEndsDeferral(t *testing.T) {
 
 func TestConcurrentBuyersOfTheLastUnitsRarelyFail(t *testing.T) {
 	runWithDeepStock(t, func(c *testCluster) {
-		const stock, buyerCount, maxFailureCount = 600, 1000, 2
+		const stock, buyerCount, maxFailureCount = 2100, 2500, 2
 		c.begin(1).put(deferredKey, stock).commit()
 		time.Sleep(closeInterval)
 		var buyers []*client
