@@ -186,9 +186,10 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 		Message: raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term,
 		},
-		sentAt:      heartbeat.sentAt,
-		eligibility: m.getEligibility(),
-		ceiling:     m.manager.ceilings.durable,
+		sentAt:        heartbeat.sentAt,
+		eligibility:   m.getEligibility(),
+		ceiling:       m.manager.ceilings.durable,
+		requestsLease: m.updateLeaseRequest(),
 	})
 }
 

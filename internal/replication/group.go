@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -34,6 +35,8 @@ type Group struct {
 	leaseCeiling       atomic.Int64 // the highest timestamp that the lease covers
 	leaderHint         atomic.Uint32
 	publishedClosed    atomic.Int64 // the timestamp of closed
+	followerLease      atomic.Pointer[protocol.FollowerLease]
+	followerReadCount  atomic.Int32 // since the last heartbeat, up to about minLeaseReadCount
 	lead               atomic.Int64
 	idleLeadExtension  atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
 
@@ -168,6 +171,9 @@ func (g *Group) advance() {
 		g.member.advance()
 	}
 	g.raiseClosed(g.pendingClosed.PopThrough(g.feed.GetLastIndex()))
+	if l := g.getLeadership(); l != nil {
+		l.grantFollowerLeases()
+	}
 	if g.isShipmentDue || !g.pacesShipments() {
 		g.isShipmentDue = false
 		g.publisher.Ship(g.pacesShipments())

@@ -45,6 +45,7 @@ type leadership struct {
 	pendingClosed   shipping.ClosedQueue
 	// membershipIndex is the last entry that may be a membership change.
 	membershipIndex uint64
+	followerLeases
 
 	nextCloseAt, nextProposalAt time.Duration
 	isTakingProposals           bool
@@ -67,6 +68,7 @@ type follower struct {
 	needsProbe bool
 	// withheld is the part of Raft's appends that waits for catch-up credit, if it has entries.
 	withheld raftpb.Message
+	lease    grantedLease
 }
 
 func (m *member) startLeadership(term uint64) {
@@ -83,6 +85,7 @@ func (m *member) startLeadership(term uint64) {
 	default:
 		// A quorum has voted, so the previous lease has ended.
 		l.floor = clock.EstablishFloor()
+		l.awaitEarlierLeases()
 	}
 	m.leadership = l
 	m.group.updateLead()
@@ -94,7 +97,7 @@ func (l *leadership) isServing() bool { return l.phase == phaseServing || l.phas
 func (l *leadership) getFollower(id uint64) *follower {
 	f := l.followers[id]
 	if f == nil {
-		f = new(follower)
+		f = &follower{lease: grantedLease{suspendedUntil: -suspensionAllowance}}
 		l.followers[id] = f
 	}
 	return f
@@ -133,11 +136,14 @@ func (l *leadership) observeResponse(response *raftMessage) {
 		return
 	}
 	f, now := l.getFollower(response.From), l.member.manager.now
+	if response.Type == raftpb.MsgAppResp && !response.Reject {
+		f.lease.acknowledgedIndex = max(f.lease.acknowledgedIndex, response.Index)
+	}
 	if response.Type != raftpb.MsgHeartbeatResp {
 		f.needsProbe = f.needsProbe || response.Reject
 		return
 	}
-	f.eligibility = response.eligibility
+	f.eligibility, f.lease.isRequested = response.eligibility, response.requestsLease
 	if f.eligibility == ineligible {
 		f.eligibleSince = 0
 	} else if f.eligibleSince == 0 || now >= f.liveUntil {
@@ -210,14 +216,16 @@ func (l *leadership) propose(data []byte, closed hlc.Timestamp) {
 		l.uncommittedSize += len(data)
 	}
 	if closed != 0 {
-		l.pendingClosed.Push(shipping.ClosedTimestamp{Index: l.lastIndex, Timestamp: closed})
+		l.ungranted = shipping.ClosedTimestamp{Index: l.lastIndex, Timestamp: closed}
+		l.pendingClosed.Push(l.ungranted)
 	}
 }
 
 // advance publishes closed timestamps and moves through the phases.
 func (l *leadership) advance() {
 	g, m := l.group, l.member
-	if closed := l.pendingClosed.PopThrough(m.log.committedIndex); closed.Timestamp != 0 {
+	l.releaseEntries()
+	if closed := l.pendingClosed.PopThrough(l.releasedIndex); closed.Timestamp != 0 {
 		g.pendingClosed.Push(closed)
 	}
 	if g.isGlobal() && l.announcedIndex < m.log.committedIndex {
@@ -229,7 +237,7 @@ func (l *leadership) advance() {
 		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.GetLastIndex() <= m.log.committedIndex
 		mayAwaitVoters := m.manager.now < l.electedAt+recoveredLeaderDelay
 		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor &&
-			!(mayAwaitVoters && l.awaitsRecoveredQuorum()) {
+			l.haveEarlierLeasesExpired() && !(mayAwaitVoters && l.awaitsRecoveredQuorum()) {
 			g.awaitsVoters.Store(l.awaitsRecoveredQuorum())
 			l.phase = phaseServing
 		}
@@ -301,7 +309,8 @@ func (l *leadership) handleTick(t tick) {
 }
 
 // prepareTransfer reports whether the transfer to l.successor may begin. The global leader first logs
-// an entry whose lead lasts until the successor's first one, so that no read waits for the transfer.
+// an entry whose lead lasts until the successor's first one, so that no read waits for the transfer. A regional leader
+// first lets its follower leases expire, so that the successor need not wait for them (S26).
 func (l *leadership) prepareTransfer() bool {
 	g := l.group
 	switch {
@@ -313,7 +322,7 @@ func (l *leadership) prepareTransfer() bool {
 		g.Wake()
 		return false
 	}
-	return l.successor != 0
+	return l.successor != 0 && !l.hasLeaseHolders()
 }
 
 func (l *leadership) stepDown(reason string) {

@@ -26,6 +26,7 @@ type member struct {
 	leadership *leadership // nil unless this member is the Raft leader
 
 	verification
+	lease heldLease
 	// supportUntil is when the last lease that this member may have supported ends (S3).
 	supportUntil time.Duration
 	// supportedTerm is that of the last supported leader, and transferTerm the last that a planned transfer began.
@@ -168,6 +169,7 @@ func (m *member) receiveBase(message *raftMessage) {
 	}
 	state := m.log.getBaseRecord()
 	state.base, state.stateIndex, state.hardState.Commit = base, min(g.durableIndex, base.Index), base.Index
+	m.dropFollowerLease()
 	m.log = m.manager.resetLog(state)
 	m.restartNode()
 }
@@ -184,7 +186,11 @@ func (m *member) advance() {
 		m.leadership.advance()
 		m.processReady()
 	}
-	g.appendRaftEntries(m.log.getCommittedAfter(g.feed.GetLastIndex()))
+	entries := m.log.getCommittedAfter(g.feed.GetLastIndex())
+	for l := m.leadership; l != nil && len(entries) > 0 && entries[len(entries)-1].Index > l.releasedIndex; {
+		entries = entries[:len(entries)-1]
+	}
+	g.appendRaftEntries(entries)
 }
 
 func (g *Group) appendRaftEntries(entries []raftpb.Entry) {
@@ -225,6 +231,7 @@ func (m *member) appendToLog(request *raftpb.Message) {
 		m.log.hardState = state
 	}
 	assertNoError(m.log.Append(request.Entries))
+	m.publishFollowerLease()
 	for i := range request.Entries {
 		if entry := &request.Entries[i]; m.group.isGlobal() && entry.Type == raftpb.EntryNormal {
 			m.manager.observeGlobalEntry(entry.Data) // The entry's frame then has a ceiling above it (S24).
@@ -342,6 +349,7 @@ func (g *Group) discardMember(reason string) {
 		g.leaseExpiry.Store(0)
 		g.leaderHint.Store(0)
 	}
+	g.member.dropFollowerLease()
 	g.member = nil
 	g.manager.writer.addRecord(&discardRecord{g.id})
 	g.markChanged()

@@ -161,7 +161,7 @@ func (m *member) applyMembershipChange(entry *raftpb.Entry) {
 		m.group.logger.Info("changed the membership", "change", change.Type.String(),
 			"member_node", getNode(change.NodeID))
 		if change.Type == raftpb.ConfChangeRemoveNode {
-			delete(l.followers, change.NodeID)
+			l.removeFollower(change.NodeID)
 		}
 		l.publishLease() // the lease needs a quorum of the new configuration
 	}

@@ -45,6 +45,7 @@ const (
 	kindLogEndReply
 	kindCopyStateRequest
 	kindCopyState
+	kindLeaseGrant
 )
 
 var messageConstructors = [...]func() messageBody{
@@ -60,6 +61,7 @@ var messageConstructors = [...]func() messageBody{
 	kindLogEndReply:      func() messageBody { return new(logEndReply) },
 	kindCopyStateRequest: func() messageBody { return new(copyStateRequest) },
 	kindCopyState:        func() messageBody { return new(copyState) },
+	kindLeaseGrant:       func() messageBody { return new(leaseGrant) },
 }
 
 type messageBody interface {
@@ -95,6 +97,8 @@ type raftMessage struct {
 	closed shipping.ClosedTimestamp
 	// eligibility is the sender's, in a heartbeat response.
 	eligibility eligibility
+	// requestsLease asks for a follower lease, in a heartbeat response.
+	requestsLease bool
 	// ceiling is at or above every timestamp that the leader served or closed, in MsgTimeoutNow. In a heartbeat
 	// response it is the sender's durable ceiling (S24).
 	ceiling hlc.Timestamp
@@ -124,6 +128,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	case raftpb.MsgHeartbeatResp:
 		codec.Int(c, &m.sentAt)
 		codec.Uint(c, &m.eligibility)
+		codec.Bool(c, &m.requestsLease)
 		codec.Int(c, &m.ceiling)
 	case raftpb.MsgTimeoutNow:
 		codec.Int(c, &m.ceiling)
@@ -167,6 +172,21 @@ func (*commitNotice) getKind() messageKind { return kindCommitNotice }
 func (n *commitNotice) Code(c *codec.Codec) {
 	codec.Uint(c, &n.term)
 	codec.Uint(c, &n.index)
+}
+
+// leaseGrant grants or renews a follower lease.
+type leaseGrant struct {
+	term uint64
+	// proposed is the closed timestamp of the leader's last entry, and published that of its last released one.
+	proposed, published shipping.ClosedTimestamp
+}
+
+func (*leaseGrant) getKind() messageKind { return kindLeaseGrant }
+
+func (g *leaseGrant) Code(c *codec.Codec) {
+	codec.Uint(c, &g.term)
+	g.proposed.Code(c)
+	g.published.Code(c)
 }
 
 type shipment struct{ shipping.Shipment }

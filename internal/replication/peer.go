@@ -159,6 +159,11 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 			g.member.handleCommitNotice(body)
 		}
 		return applyInline
+	case *leaseGrant:
+		if g.member != nil {
+			g.member.handleLeaseGrant(body)
+		}
+		return applyInline
 	case *logEndReply:
 		if g.member != nil {
 			g.member.handleLogEndReply(from, body)

@@ -60,7 +60,12 @@ func (r *Replica) runRead(read *replica.Read) (isAnswered bool) {
 	if r.regional != nil {
 		now = r.readTimeLocked()
 	}
-	result := r.machine.ReadSnapshot(read, now)
+	var result replica.ReadResult
+	if r.regional != nil && r.state.Leader == nil && read.Request.SuitsFollower() {
+		result = r.readAtFollowerLocked(read, now)
+	} else {
+		result = r.machine.ReadSnapshot(read, now)
+	}
 	isAnswered = result.State == replica.Answered && !read.HasWaited()
 	switch result.State {
 	case replica.AwaitsClosed:

@@ -31,6 +31,8 @@ type Log interface {
 	AwaitsVoters() bool
 	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
 	GetPublishedClosed() hlc.Timestamp
+	// GetFollowerLease returns this follower's lease (S26), or nil. Frequent calls make it request one.
+	GetFollowerLease() *protocol.FollowerLease
 	// Leader returns the presumed leader, or zero.
 	Leader() kv.NodeID
 	// LeadTime returns how far ahead of its clock the global leader stamps entries.
@@ -57,7 +59,8 @@ type Replica struct {
 	// lockWaits has a sample for each tick at which a request waits.
 	lockWaits requestSampler
 
-	standby standbyState
+	standby         standbyState
+	unappliedWrites unappliedWrites
 
 	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
 	flushMutex      sync.Mutex

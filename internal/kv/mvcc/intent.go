@@ -23,6 +23,8 @@ type Intent struct {
 	IsOrderedByLog bool
 	// SkippableThrough is the highest timestamp of a read that may skip the intent (S18).
 	SkippableThrough hlc.Timestamp
+	// IsOutcomeReported is set if the gateway reports a commit to this leader before it acknowledges that (S27).
+	IsOutcomeReported bool
 
 	// slot is the index in Table.intents, and rows has the history of each write that is no run.
 	slot int

@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"regionsql/internal/base/arena"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
 
@@ -13,6 +15,8 @@ type intentList struct {
 	// writes is sorted by Intent.Timestamp, and columns covers at least theirs.
 	writes  []pendingWrite
 	columns kv.ColumnSet
+	// lastQuery is the timestamp of the last single query that met one of writes. Readers share the mutex.
+	lastQuery atomic.Int64
 }
 
 func (l *intentList) add(slab *arena.Slab, added pendingWrite) {
@@ -48,5 +52,13 @@ func (t *Table) HasUnorderedIntent(key []byte) bool {
 	row := t.findHistory(key)
 	return row != nil && slices.ContainsFunc(row.intents.writes, func(write pendingWrite) bool {
 		return !write.intent.IsOrderedByLog
+	})
+}
+
+// HasQueriedRow reports whether a single query above since has met another intent on one of the rows of i, which is in
+// a table.
+func (i *Intent) HasQueriedRow(since hlc.Timestamp) bool {
+	return slices.ContainsFunc(i.rows, func(row *history) bool {
+		return row != nil && row.intents.lastQuery.Load() > int64(since)
 	})
 }

@@ -72,7 +72,7 @@ type ReadRequest struct {
 	// OldestTimestamp, if set, lets the replica lower Timestamp that far instead of waiting.
 	OldestTimestamp hlc.Timestamp
 	// UncertaintyLimit bounds the timestamps of commits acknowledged before the transaction began.
-	// While it exceeds Timestamp only the leader can answer (S5).
+	// While it exceeds Timestamp only the leader (S5) or the holder of a follower lease (S26) can answer.
 	UncertaintyLimit hlc.Timestamp
 	// ObservedTimestamp is Response.LeaderTime of the transaction's first read in Group, or zero.
 	ObservedTimestamp hlc.Timestamp
@@ -114,6 +114,13 @@ type ReadRequest struct {
 // TakesLocks reports whether the request needs the leader's lock table.
 func (r *ReadRequest) TakesLocks() bool {
 	return r.LockRows != kv.NoLock || r.LockShared || r.VerifiesLocks
+}
+
+// SuitsFollower reports whether the request is a fresh read that the holder of a follower lease may serve (S26).
+// The later pages of a scan would often meet a pending write there, after their work is done.
+func (r *ReadRequest) SuitsFollower() bool {
+	isLaterPage := len(r.Cursors) > 0 && r.Cursors[0].Limit > MaxInlineScanRows
+	return r.MaySkipPrepares && r.UncertaintyLimit > r.Timestamp && !r.TakesLocks() && len(r.Checks) == 0 && !isLaterPage
 }
 
 // Route implements Request.

@@ -96,6 +96,8 @@ type Response struct {
 	SkippedPrepare hlc.Timestamp
 	// StableThrough, if set, is the highest ValidThrough at which the locks still precede holds (S16).
 	StableThrough hlc.Timestamp
+	// NeedsOutcome obliges the gateway of a prepare to report a commit with a DependencyRequest (S27).
+	NeedsOutcome bool
 	// HasHotRow is set if a request with PrecedesOnlyIfHot has locked a hot row.
 	HasHotRow bool
 	// LockedColumns, unless empty, are the only columns of Rows[0] that a lock protects.
@@ -159,6 +161,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.LastChange)
 	codec.Int(c, &r.SkippedPrepare)
 	codec.Int(c, &r.StableThrough)
+	codec.Bool(c, &r.NeedsOutcome)
 	codec.Bool(c, &r.HasHotRow)
 	codeColumns(c, &r.LockedColumns)
 	codec.Int(c, &r.LockWait)

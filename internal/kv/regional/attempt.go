@@ -134,6 +134,7 @@ func (m *Machine) proposeAttempt(proposed *attempt, responder protocol.Responder
 	}
 	proposed.response = response
 	m.addAttempt(proposed)
+	m.maybeRequestOutcome(proposed)
 	proposal := replica.Proposal{Command: (*prepareCommand)(proposed), Responder: responder, Response: response}
 	m.Propose(proposal, proposed.timestamp)
 }

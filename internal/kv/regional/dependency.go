@@ -243,7 +243,7 @@ func (m *Machine) getDependencyOn(previous mvcc.CommitOrder, now hlc.Timestamp) 
 	return dependency{}
 }
 
-// isSettled reports whether every clock has passed timestamp.
+// isSettled reports whether the commit wait of timestamp has ended (S25).
 func (m *Machine) isSettled(timestamp, now hlc.Timestamp) bool {
-	return timestamp.Add(m.MaxOffset) <= now
+	return timestamp.Add(protocol.GetCommitWait(m.MaxOffset)) <= now
 }

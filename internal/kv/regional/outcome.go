@@ -136,6 +136,9 @@ func (m *Machine) Query(request *protocol.QueryRequest, now replica.Instant) *pr
 		return &protocol.Response{Status: protocol.Committed, Timestamp: commitTimestamp}
 	}
 	if pending := m.findAttempt(request.Txn, request.Attempt); pending != nil {
+		if m.awaitsOutcomeReport(pending, now.Timestamp) {
+			return &protocol.Response{Status: protocol.NotReady}
+		}
 		return pending.answerQuery(request)
 	}
 	switch {

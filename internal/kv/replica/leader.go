@@ -129,7 +129,7 @@ func (s *State) Tick(now Instant) {
 
 func (s *State) endCommitWaits(now Instant) {
 	leader := s.Leader
-	count := leader.countCommitWaitsThrough(now.Timestamp.Add(-s.MaxOffset))
+	count := leader.countCommitWaitsThrough(now.Timestamp.Add(-protocol.GetCommitWait(s.MaxOffset)))
 	for _, ended := range leader.commitWaits[:count] {
 		s.machine.EndCommitWait(ended.txn, now.Timestamp)
 	}

@@ -21,6 +21,8 @@ type Call struct {
 	IsForwarded bool
 	// Nearby, if set, lists replicas to ask in turn before the leader.
 	Nearby *NearbyReplicas
+	// Follower, if set, gets the first attempt instead of the leader.
+	Follower kv.NodeID
 	// Builder, if set, fills Request and Group before each attempt. The call then follows a range that moves.
 	Builder RequestBuilder
 	// Response is nil until an attempt has ended.
@@ -53,7 +55,7 @@ func (c *Call) IsReusable() bool {
 
 // waitsForLocks excludes the calls of a batch that go to replicas other than leaders.
 func (c *Call) waitsForLocks(options CallOptions) bool {
-	return options.WaitsForLocks && !c.IsLocalOnly && c.Nearby == nil
+	return options.WaitsForLocks && !c.IsLocalOnly && c.Nearby == nil && c.Follower == 0
 }
 
 // isPending collects the response of the attempt in flight, and reports whether there is none yet.

@@ -190,7 +190,7 @@ func (s *Session) isLatePage(c *Call) bool {
 
 // hasFailed reports whether c's attempt found its group unavailable. One nearby replica's refusal does not show that.
 func (c *Call) hasFailed() bool {
-	if c.Nearby != nil {
+	if c.Nearby != nil || c.Follower != 0 {
 		return c.IsUnanswered()
 	}
 	status := c.Response.Status

@@ -186,6 +186,8 @@ func (s *Session) failAsUnavailable(home kv.RegionID) error {
 func (s *Session) updateNextNode(c *Call) {
 	switch {
 	case !c.Response.Status.IsTransient() || c.IsLocalOnly:
+	case c.Follower != 0:
+		c.redirectToLeader()
 	case c.Nearby == nil:
 		if !s.hasFailedWithLink(c) {
 			s.router.updateLeader(c.Group, c.node, c.Response)
@@ -280,6 +282,10 @@ func (s *Session) pickNode(c *Call) kv.RegionID {
 		c.node = r.Node
 		return r.Region
 	}
+	if c.Follower != 0 {
+		c.node = c.Follower
+		return r.Region
+	}
 	if c.Nearby != nil {
 		if c.Nearby.attemptCount == len(c.Nearby.Nodes) {
 			// Every replica has been late, so the handshake for a fallback starts now.
@@ -348,6 +354,9 @@ func (s *Session) getResponseTimeout(c *Call, options CallOptions, startedAt tim
 	}
 	if c.Nearby != nil && c.Nearby.hedgeAt.Before(deadline) {
 		deadline = c.Nearby.hedgeAt
+	}
+	if hedgeAt := startedAt.Add(hedgeDelay); c.Follower != 0 && hedgeAt.Before(deadline) {
+		deadline = hedgeAt
 	}
 	return time.Until(deadline)
 }

@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -175,6 +176,7 @@ type scriptedLog struct {
 	hasLease atomic.Bool
 	// publishedClosed is the highest closed timestamp of a committed entry.
 	publishedClosed atomic.Int64
+	followerLeases  [nodeCount + 1]atomic.Pointer[protocol.FollowerLease]
 
 	mutex    sync.Mutex
 	replicas map[kv.NodeID]*host.Replica
@@ -202,6 +204,8 @@ func (h logHandle) NoteExportWait()         {}
 func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
 
 func (h logHandle) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(h.publishedClosed.Load()) }
+
+func (h logHandle) GetFollowerLease() *protocol.FollowerLease { return h.followerLeases[h.node].Load() }
 
 func (h logHandle) WakeUrgently() { h.Wake() }
 

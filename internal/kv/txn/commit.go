@@ -62,7 +62,7 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	if err := t.enforceMemoryBudget(); err != nil {
 		return nil, err
 	}
-	if err := t.commitWaitForReads(ctx); err != nil {
+	if err := t.gateway.commitWait(ctx, t.reads.newestGlobalChange); err != nil {
 		return nil, err
 	}
 	if err := t.gateway.awaitClock(ctx, t.snapshot.timestamp); err != nil {
@@ -228,7 +228,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		}
 		return g.commitWait(c.outcomeCtx, effects.Timestamp)
 	case commit.ConflictWait:
-		return g.commitWait(ctx, effects.Timestamp)
+		return g.awaitAllClocks(ctx, effects.Timestamp)
 	case commit.Rechecking:
 		return t.moveSnapshot(ctx, max(t.snapshot.timestamp, g.host.Clock.Now()))
 	case commit.BackingOff:
@@ -319,7 +319,8 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 		t.recordStability(sent.Response)
 		t.session.deferral.reviewPrepare(sent.Request, sent.Response)
 		c.addResult(sent.Response.Status, sent.Response.Timestamp)
-		c.results[len(c.results)-1].Contested = sent.Response.Contested
+		result := &c.results[len(c.results)-1]
+		result.Contested, result.NeedsOutcome = sent.Response.Contested, sent.Response.NeedsOutcome
 	}
 	c.calls = recycleSlice(c.calls)
 	return err

@@ -40,6 +40,9 @@ func (t *transaction) pickReplicas(c *readCall) {
 	}
 	if read.UncertaintyLimit > read.Timestamp {
 		read.ObservedTimestamp = t.snapshot.findObservedTimestamp(c.Group)
+		if read.SuitsFollower() {
+			c.Follower = t.gateway.router.FindNearerFollower(c.Group)
+		}
 		return
 	}
 	if t.routing.avoidsReplicas || c.Home == host.Region && read.OldestTimestamp == 0 {

@@ -230,11 +230,16 @@ func (t *transaction) commitWaitForReads(ctx context.Context) error {
 	if t.snapshot.isStale() {
 		return nil
 	}
-	return t.gateway.commitWait(ctx, t.reads.newestGlobalChange)
+	return t.gateway.awaitAllClocks(ctx, t.reads.newestGlobalChange)
 }
 
-// commitWait waits until every clock has passed timestamp.
+// commitWait waits until every later read is serialized above timestamp (S25).
 func (g *Gateway) commitWait(ctx context.Context, timestamp hlc.Timestamp) error {
+	return g.awaitClock(ctx, timestamp.Add(protocol.GetCommitWait(g.host.Clock.MaxOffset())))
+}
+
+// awaitAllClocks waits until every clock has passed timestamp.
+func (g *Gateway) awaitAllClocks(ctx context.Context, timestamp hlc.Timestamp) error {
 	return g.awaitClock(ctx, timestamp.Add(g.host.Clock.MaxOffset()))
 }
 

@@ -11,6 +11,12 @@ import (
 // A local attempt whose deltas assign columns has commit dependencies on the earlier assignments (S17).
 // Once it is committed its writes become visible, but it keeps its locks and is not acknowledged until
 // the leaders report those ended, or its own timestamp is settled.
+//
+// The same request reports the commit to a leader whose queries skip the prepare until then (S27).
+
+func (p *Participant) needsDependencyRequest() bool {
+	return p.needsOutcome || p.Prepare.HasAssignments()
+}
 
 func (p *Plan) hasAssignments() bool {
 	return slices.ContainsFunc(p.Participants, func(participant *Participant) bool {
@@ -50,7 +56,7 @@ func (m *Machine) requestDependencies() {
 	var last *protocol.DependencyRequest
 	for _, participant := range m.plan.Participants {
 		prepare := &participant.Prepare
-		if !prepare.HasAssignments() {
+		if !participant.needsDependencyRequest() {
 			continue
 		}
 		last = &protocol.DependencyRequest{

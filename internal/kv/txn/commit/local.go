@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/invariant"
@@ -62,7 +63,8 @@ func (m *Machine) handleLocalPrepares(event *Event) {
 		return
 	}
 	m.commitTimestamp = 0
-	for _, result := range event.Results {
+	for i, result := range event.Results {
+		m.plan.Participants[i].needsOutcome = result.NeedsOutcome
 		m.commitTimestamp = max(m.commitTimestamp, result.Timestamp)
 	}
 	if event.Results[0].Status == protocol.Committed {
@@ -114,6 +116,10 @@ func (m *Machine) handleQueries(event *Event) {
 func (m *Machine) commitLocally() {
 	if m.plan.hasAssignments() {
 		m.startAwaitingDependencies()
+		return
+	}
+	if slices.ContainsFunc(m.plan.Participants, (*Participant).needsDependencyRequest) {
+		m.requestDependencies() // The other groups learn of the commit when it releases their locks.
 		return
 	}
 	if prepare := &m.plan.Participants[0].Prepare; prepare.Mode == protocol.OnePhase {

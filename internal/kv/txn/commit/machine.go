@@ -7,7 +7,8 @@
 //	                                                  `-> Fencing --> CommitWait or Unknown
 //
 // After a refusal the machine goes back to Planning through Locking, Rechecking or BackingOff, or ends in
-// Aborted. A local commit with assignments also passes AwaitingDependencies. testdata/ has a script for each path.
+// Aborted. A local commit also passes AwaitingDependencies if it has assignments, or if a leader needs its outcome.
+// testdata/ has a script for each path.
 package commit
 
 import (
@@ -86,8 +87,9 @@ type Event struct {
 
 // Result is the part of a protocol.Response that the commit depends on.
 type Result struct {
-	Status    protocol.Status
-	Timestamp hlc.Timestamp
+	Status       protocol.Status
+	Timestamp    hlc.Timestamp
+	NeedsOutcome bool
 	// Contested only reaches Effects.Refusal.
 	Contested *protocol.Read
 }

@@ -33,6 +33,9 @@ type Participant struct {
 	OldestLoggedAt, NewestLoggedAt hlc.Timestamp
 	// IsLeaderReachable is needed only with LoggedAttempts.
 	IsLeaderReachable bool
+
+	// needsOutcome is that of the response to a local prepare.
+	needsOutcome bool
 }
 
 // FindParticipant returns the participant in group, or nil.
