@@ -41,6 +41,8 @@ func (leasedLog) NoteExportWait()                   {}
 func (leasedLog) Preload([]byte) []byte             { return nil }
 func (leasedLog) WakeUrgently()                     {}
 
+func (leasedLog) GetFollowerLease() *protocol.FollowerLease { return nil }
+
 // testLeader is a host that leads testGroup. Virtual time does not advance, so no background work runs.
 type testLeader struct {
 	*Replica

@@ -117,7 +117,7 @@ func TestS17AssignmentWaitsUntilAGlobalOneIsSettled(t *testing.T) {
 	s.node.GlobalDecided.Timestamp = hlc.MaxTimestamp
 	s.reportCommit(2, 300, 320, true)
 	s.expectReplies(protocol.Blocked)
-	s.reportCommit(2, 300, hlc.Timestamp(200).Add(replicatest.MaxOffset), true)
+	s.reportCommit(2, 300, hlc.Timestamp(200).Add(protocol.GetCommitWait(replicatest.MaxOffset)), true)
 	s.expectReplies(protocol.OK)
 }
 
@@ -185,7 +185,7 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 			request := &protocol.EscrowRequest{Txn: getTxnID(2), Write: write}
 			s.NewEscrow(request, replicatest.Responder).Resume(replicatest.WithLease(origin + 120))
 			s.expectReplies()
-			s.Tick(replicatest.WithLease((origin + 100).Add(replicatest.MaxOffset)))
+			s.Tick(replicatest.WithLease((origin + 100).Add(protocol.GetCommitWait(replicatest.MaxOffset))))
 			s.expectLocks(1, false)
 		})
 	}

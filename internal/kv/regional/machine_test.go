@@ -79,7 +79,7 @@ func TestS4DroppedCommitRecordProvesNoAbort(t *testing.T) {
 
 	participants := []protocol.Participant{{Group: testGroup.ID, Attempt: 1}}
 	leader.LearnCommit(&protocol.CommitRecord{Txn: testTxn, Timestamp: 200, Participants: participants})
-	commitWaitEnd := hlc.Timestamp(200).Add(replicatest.MaxOffset)
+	commitWaitEnd := hlc.Timestamp(200).Add(protocol.GetCommitWait(replicatest.MaxOffset))
 	leader.Tick(replicatest.WithLease(commitWaitEnd))
 	replicatest.Replicate(t, commitWaitEnd+1, &leader.State, &follower.State)
 	if _, effects := follower.TakeEffects(nil); len(effects.Retries) != 1 {
