@@ -9,6 +9,7 @@ var mutations = slices.Concat(
 	readSetMutations,
 	escrowMutations,
 	skippedPrepareMutations,
+	followerReadMutations,
 	clockMutations,
 	healthMutations,
 	faultMutations,
