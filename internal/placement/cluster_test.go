@@ -124,7 +124,8 @@ func TestRangesAndGroupsFollowSize(t *testing.T) {
 	})
 }
 
-// A node's CPU time is modelled as proportional to the requests that its regional replicas receive.
+// A node's CPU time is modelled as proportional to the requests that its regional replicas receive. The reads lock,
+// since followers would serve any others.
 func TestLoadSpreadsOnlyFromBusyLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requestCost atomic.Int64
@@ -144,7 +145,7 @@ func TestLoadSpreadsOnlyFromBusyLeader(t *testing.T) {
 		servertest.Execute(t, connection, "INSERT INTO items SELECT generate_series(0, 99)")
 		readAndCountLeaders := func() int {
 			for id := range 50 {
-				servertest.WaitUntilTrue(t, connection, 0, "SELECT true FROM items WHERE id = $1", 2*id)
+				servertest.WaitUntilTrue(t, connection, 0, "SELECT true FROM items WHERE id = $1 FOR UPDATE", 2*id)
 			}
 			return servertest.QueryValue[int](t, connection, "SELECT count(DISTINCT leader_node_id) FROM regionsql.ranges")
 		}
