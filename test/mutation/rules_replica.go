@@ -21,7 +21,7 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS8LocalCommitNeedsCurrentGlobalReads", "kv/regional/prepare.go", "now.Timestamp > request.ValidThrough", "false"},
 	{"kv/txn", "TestS9GlobalLeaderChecksFutureVersions", "kv/global/commit.go", "range request.Reads {", "range request.Reads[:0] {"},
 	{"kv/txn", "TestS9FirstRecordWins", "kv/global/commit.go", "droppedThrough, m.fences[request.Txn])", "droppedThrough, 0)"},
-	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/replica/leader.go", "now.Timestamp.Add(-s.MaxOffset)", "now.Timestamp + 1e9"},
+	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/replica/leader.go", "now.Timestamp.Add(-protocol.GetCommitWait(s.MaxOffset))", "now.Timestamp + 1e9"},
 	{"kv/txn", "TestS11NewLeaderKnowsLoggedHolds", "kv/regional/attempt.go", "locks.Restore(owner, pending.Reads, pending.Writes)", ""},
 	{"kv/txn", "TestS11NewLeaderKnowsHoldsFromACheckpoint", "kv/regional/checkpoint.go",
 		"m.addLoggedAttempt(pending)", "_ = pending"},

@@ -4,7 +4,7 @@ var txnMutations = []mutation{
 	{"kv/txn", "TestS1FutureTimestampsStayOutOfClocks", "kv/txn/read_batch.go",
 		"t.gateway.awaitClock(ctx, batch.template.Timestamp)", "t.gateway.host.Clock.Update(batch.template.Timestamp)"},
 	{"kv/txn", "TestS6GlobalReadsNeverGoBackInTime", "kv/txn/snapshot.go",
-		"t.gateway.commitWait(ctx, t.reads.newestGlobalChange)", "nil"},
+		"t.gateway.awaitAllClocks(ctx, t.reads.newestGlobalChange)", "nil"},
 	{"kv/txn", "TestS8LocalCommitNeedsCurrentGlobalReads", "kv/txn/commit.go",
 		"ValidateGlobalReads(effects.GlobalReads,", "ValidateGlobalReads(nil,"},
 	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/txn/commit.go",

@@ -6,9 +6,9 @@ import (
 	"regionsql/internal/kv"
 )
 
-// FindNearerFollower returns a voter of group that is nearer than its leader, or zero: this node, or else one in
+// FindZoneFollower returns a voter of group that is nearer than its leader, or zero: this node, or else one in
 // this node's zone.
-func (r *Router) FindNearerFollower(group kv.GroupID) kv.NodeID {
+func (r *Router) FindZoneFollower(group kv.GroupID) kv.NodeID {
 	topology, leader := r.GetTopology(), r.FindLeader(group)
 	placed, own := topology.Groups[group], topology.Nodes[r.Node]
 	if placed == nil || own == nil || placed.Partition.Home != r.Region || leader == r.Node {

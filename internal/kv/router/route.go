@@ -73,25 +73,5 @@ func (r *Router) ListNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
 	return nearby
 }
 
-// FindZoneFollower returns a responsive voter of a group in this region that is closer than its leader: this node, or else
-// one in its zone. It returns zero if there is none.
-func (r *Router) FindZoneFollower(group kv.GroupID) kv.NodeID {
-	topology, leader := r.GetTopology(), r.FindLeader(group)
-	placed, own := topology.Groups[group], topology.Nodes[r.Node]
-	if placed == nil || own == nil || leader == r.Node {
-		return 0
-	}
-	if slices.Contains(placed.Voters, r.Node) {
-		return r.Node
-	}
-	isInZone := func(id kv.NodeID) bool { return topology.Nodes[id] != nil && topology.Nodes[id].Zone == own.Zone }
-	for _, id := range placed.Voters {
-		if isInZone(id) && !isInZone(leader) && r.Transport.IsReachable(id) && !r.Transport.IsSlow(id) {
-			return id
-		}
-	}
-	return 0
-}
-
 // IsRemote reports whether home is a region other than this node's.
 func (r *Router) IsRemote(home kv.RegionID) bool { return home != kv.GlobalHome && home != r.Region }

@@ -41,7 +41,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 	if read.UncertaintyLimit > read.Timestamp {
 		read.ObservedTimestamp = t.snapshot.findObservedTimestamp(c.Group)
 		if read.SuitsFollower() {
-			c.Follower = t.gateway.router.FindNearerFollower(c.Group)
+			c.Follower = t.gateway.router.FindZoneFollower(c.Group)
 		}
 		return
 	}
