@@ -293,7 +293,9 @@ type ReadOptions struct {
 	// Columns are the stored columns that the caller uses; Existence is implied. Changes to other
 	// columns are no conflict, and their returned values must be ignored. A lock implies AllColumns.
 	Columns ColumnSet
-	Lock    LockPolicy
+	// Predicate promises that the caller ignores the returned rows that do not match it. It uses only keys and Columns.
+	Predicate Predicate
+	Lock      LockPolicy
 	// AllowsHolds overrides that a lock implies AllColumns: a LockWait on a row with escrow holds that change
 	// none of Columns may neither wait for holds nor stop them.
 	AllowsHolds bool

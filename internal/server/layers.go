@@ -180,7 +180,8 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 	l.host = host.NewHost(host.Config{
 		Node: self.node, Region: self.registry.Get().Nodes[self.node].Region,
 		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger, DeriveKey: table.DeriveKey,
-		GetTopology: self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
+		EvaluatePredicate: table.EvaluatePredicate,
+		GetTopology:       self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
 		HasSpaceForRewrites: func() bool { return n.hasDiskSpace(false) },
 		HasSpaceForStandbys: n.hasSpaceForReadReplicas, StandbyMemoryBytes: n.StandbyMemoryBytes,
 	})

@@ -112,3 +112,4 @@
 | [A page cache in front of Pebble](page-cache.md) | Cheaper point reads and short scans |
 | [Compaction, the tail and the size of the data](compaction.md) | Pebble's options on a large store |
 | [Sequences after a recovery of the global group](sequences-after-global-recovery.md) | Why uniqueness conflicts with availability; a limit on `nextval` that the skip covers |
+| [Scans that conflict only with matching rows](scan-predicates.md) | Predicates in validation and locks; a snapshot that follows a long statement |

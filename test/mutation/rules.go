@@ -32,7 +32,7 @@ var mutations = slices.Concat(
 	globalMutations,
 	combiningMutations,
 	sessionMutations,
-	sqlHistoryMutations,
+	sqlHistoryMutations, predicateMutations,
 	functionMutations,
 	recoveryMutations,
 	frontierMutations,

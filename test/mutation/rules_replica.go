@@ -11,7 +11,7 @@ var replicaMutations = []mutation{
 	{"kv/lock", "TestScripts", "kv/lock/queue.go",
 		"waiter.awaitsEscrow = false", "waiter.awaitsEscrow = waiter.awaitsEscrow && !t.isHeldAgainst(waiter)"},
 	{"kv/lock", "TestInsertsOfAscendingKeysDoNotStarveASpanLock", "kv/lock/table.go",
-		"t.maybeGrantSuffix(owner, span, mode)", ""},
+		"t.maybeGrantSuffix(owner, span, mode, within)", ""},
 	{"kv/txn", "TestS7ChangedReadsAbort", "kv/replica/validate.go", "change <= through", "change == 0"},
 	{"kv/txn", "TestS7ReadsStayLockedUntilTheOutcome", "kv/regional/prepare_reads.go",
 		"request.Mode == protocol.OnePhase {\n\t\t// The commit", "true {\n\t\t// The commit"},

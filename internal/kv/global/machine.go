@@ -245,7 +245,7 @@ func (m *Machine) ValidateReads(reads []protocol.Read, limit hlc.Timestamp) (hlc
 		if read.Timestamp < m.Versions.GetThreshold(read.Span.Start) {
 			return 0, protocol.TooOld
 		}
-		change = min(change, m.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp))
+		change = min(change, m.Versions.FindNextChangeOfRead(&read, read.Timestamp))
 	}
 	validThrough := m.extendClosedByLease(&protocol.ReadRequest{Checks: reads}, min(limit, change-1))
 	if validThrough == change-1 {

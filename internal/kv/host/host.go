@@ -41,7 +41,8 @@ type Config struct {
 	Logger      *slog.Logger
 	GetTopology func() *topology.Topology
 	// DeriveKey serves protocol.ReadRequest.Join.
-	DeriveKey kv.KeyDeriver
+	DeriveKey         kv.KeyDeriver
+	EvaluatePredicate kv.PredicateEvaluator
 	// MergeTopology receives the records of the global replica, after one was applied or restored.
 	// OnStorageError reports data that cannot be read or written. Neither may block.
 	MergeTopology  func(...topology.Record)

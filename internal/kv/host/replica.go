@@ -95,6 +95,7 @@ func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStor
 		RunUnlocked:   r.runUnlocked,
 		ReportWait:    protocol.ReportWait,
 	}
+	config.Versions.EvaluatePredicate = h.EvaluatePredicate
 	if group.ID == kv.GlobalGroup {
 		r.global = global.NewMachine(config, h.holder, h.GetTopology)
 		r.machine, r.state = r.global, &r.global.State

@@ -19,6 +19,10 @@ func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
 	r.requests.maybeRecord(request)
 	switch request := request.(type) {
 	case *protocol.ReadRequest:
+		if r.needsSlices(request.Checks) {
+			go func() { responder.Respond(r.runSlicedCheck(request)) }()
+			return
+		}
 		r.serveRead(request, responder)
 	case *protocol.ClearRequest:
 		now := r.beginStep()
@@ -46,6 +50,10 @@ func (r *Replica) serveRegional(request protocol.Request, responder protocol.Res
 	case *protocol.EscrowRequest:
 		r.runAndRelease(r.regional.NewEscrow(request, responder))
 	case *protocol.PrepareRequest:
+		if r.needsSlices(request.Reads) {
+			go r.servePrepareAfterCheck(request, responder)
+			return
+		}
 		r.runAndRelease(r.regional.NewPrepare(request, responder))
 	case *protocol.DependencyRequest:
 		now := r.beginStep()

@@ -51,7 +51,7 @@ func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Ro
 func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold, committed kv.Row) protocol.Status {
 	row := t.findRow(key)
 	// An exclusive lock may stand for a replacement that is undecided or not yet settled.
-	isInLockedSpan := t.spans.isHeldAgainst(owner, kv.Span{Start: key}, Mode{IsExclusive: true})
+	isInLockedSpan := t.isSpanHeldAgainst(owner, kv.Span{Start: key}, Mode{IsExclusive: true}, &scope{})
 	if isInLockedSpan || row.hasExclusiveHold(row.findHold(owner)) {
 		return protocol.OK
 	}

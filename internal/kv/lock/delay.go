@@ -46,7 +46,7 @@ func (t *Table) findSlowestLock(waiter *Waiter) (slowest delay, holder *Owner) {
 	row := waiter.queue.row
 	if row == nil {
 		t.spans.root.find(waiter.span, func(held *spanLock) bool {
-			if waiter.conflictsWithSpan(held) {
+			if t.conflictsWithSpan(&waiter.request, held) {
 				slowest = waiter.classifyExactLock(held.owner)
 			}
 			return slowest > delayedLocally

@@ -260,7 +260,7 @@ func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 
 // isPreceded reports whether another owner's lock on the row of own, or on a span around it, excludes mode.
 func (t *Table) isPreceded(own *hold, mode Mode) bool {
-	return own.row.isHeldAgainst(own, mode) || t.spans.isHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode)
+	return own.row.isHeldAgainst(own, mode) || t.isSpanHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode, &scope{})
 }
 
 // AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
@@ -275,7 +275,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 		row.escrow = t.newEscrowState()
 	}
 	t.recordTraffic(owner, write.Key)
-	if conflict := t.findRowConflict(owner, write.Key, row, own, mode); conflict != nil {
+	if conflict := t.findRowConflict(owner, write.Key, row, own, mode, &scope{change: newRowChange(write)}); conflict != nil {
 		return protocol.Blocked, conflict
 	}
 	if committed == nil {

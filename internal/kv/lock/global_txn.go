@@ -91,7 +91,7 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 		return conflict
 	}
 	own, mode := row.findHold(owner), Mode{IsExclusive: true, IsPreceding: true}
-	conflict = t.findRowConflict(owner, key, row, own, mode)
+	conflict = t.findRowConflict(owner, key, row, own, mode, &scope{})
 	switch {
 	case conflict != nil:
 		return conflict

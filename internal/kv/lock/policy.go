@@ -62,7 +62,7 @@ func (t *Table) findPredecessor(q *queue, r *request) *Waiter {
 		return nil
 	}
 	for _, waiter := range q.waiters[:q.findPosition(r)] {
-		if waiter.span.Overlaps(r.span) && !t.mayPass(r, waiter) {
+		if waiter.span.Overlaps(r.span) && !t.mayPass(r, waiter) && t.sharesRow(r, waiter.span, &waiter.scope) {
 			return waiter
 		}
 	}

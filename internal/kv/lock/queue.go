@@ -74,6 +74,8 @@ type request struct {
 	owner *Owner
 	span  kv.Span
 	mode  Mode
+	// scope is set only in Table.spanQueue.
+	scope scope
 	// isCrossRegion is set if the transaction will commit through the global log.
 	isCrossRegion bool
 	rank          rank
@@ -97,9 +99,10 @@ func newRequest(owner *Owner, span kv.Span, mode Mode, isUpgrade bool) request {
 type Conflict struct {
 	// queue is nil if the request is refused at once.
 	queue *queue
-	// span is unset if queue belongs to a row.
-	span kv.Span
-	mode Mode
+	// span and scope are unset if queue belongs to a row.
+	span  kv.Span
+	scope scope
+	mode  Mode
 	// awaitsEscrow is set if the answer depends on the outcomes of other escrow holds.
 	awaitsEscrow bool
 	// ignoredColumns are those whose holds cannot affect that answer.
@@ -116,7 +119,7 @@ func (t *Table) newBlockedRequest(owner *Owner, conflict *Conflict) request {
 		blocked.grantableDelta = conflict.grantableDelta
 		return blocked
 	}
-	return t.newSpanRequest(owner, conflict.span, conflict.mode)
+	return t.newSpanRequest(owner, conflict.span, conflict.mode, &conflict.scope)
 }
 
 // Continuation is the rest of a request that waits. After each Wait it is either cancelled or
@@ -328,7 +331,7 @@ func (t *Table) isHeldAgainst(waiter *Waiter) bool {
 	if row := waiter.queue.row; row != nil {
 		return row.isHeldAgainst(row.findHold(waiter.owner), waiter.mode)
 	}
-	return t.spans.isHeldAgainst(waiter.owner, waiter.span, waiter.mode)
+	return t.isSpanHeldAgainst(waiter.owner, waiter.span, waiter.mode, &waiter.scope)
 }
 
 // IsWaiting reports whether one of the owner's requests is parked.

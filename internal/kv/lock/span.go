@@ -15,6 +15,7 @@ type spanLock struct {
 	mode  Mode
 	// requestedMode differs from mode if the lock precedes global holds.
 	requestedMode Mode
+	scope         scope
 
 	left, right *spanLock
 	priority    uint64
@@ -32,13 +33,13 @@ type spanTree struct {
 
 // grantSpan extends an overlapping lock of the same owner and mode, if there is one. A bulk transaction with
 // scattered keys asks for thousands of spans that each cover most of an index.
-func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode) {
+func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode, within *scope) {
 	if span.IsEmpty() {
 		return
 	}
-	granted := t.spans.findOwnLock(owner, span, mode)
+	granted := t.spans.findOwnLock(owner, span, mode, within)
 	if granted == nil {
-		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode}
+		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode, scope: *within}
 		owner.spans = append(owner.spans, granted)
 	} else {
 		t.spans.remove(granted)
@@ -56,18 +57,20 @@ func (n *spanLock) extend(span kv.Span) {
 	}
 }
 
-// findOwnLock returns a lock that overlaps span and that owner has requested with mode, or nil.
-func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode) *spanLock {
+// findOwnLock returns a lock that overlaps span and that owner has requested with mode and within, or nil.
+func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode, within *scope) *spanLock {
 	if len(owner.spans) == 0 {
 		return nil
 	}
-	return t.root.find(span, func(held *spanLock) bool { return held.owner == owner && held.requestedMode == mode })
+	return t.root.find(span, func(held *spanLock) bool {
+		return held.owner == owner && held.requestedMode == mode && held.scope.predicate == within.predicate
+	})
 }
 
 // getUncheckedParts returns the parts of span, in order, whose row locks may conflict with mode. Either may be empty.
 // A span lock has excluded every conflicting row lock since its grant, except holds that its owner precedes (S16).
-func (t *spanTree) getUncheckedParts(owner *Owner, span kv.Span, mode Mode) [2]kv.Span {
-	held := t.findOwnLock(owner, span, mode)
+func (t *spanTree) getUncheckedParts(owner *Owner, span kv.Span, mode Mode, within *scope) [2]kv.Span {
+	held := t.findOwnLock(owner, span, mode, within)
 	if held == nil || mode.IsPreceding || owner.HasPreceded() {
 		return [2]kv.Span{span}
 	}
@@ -85,32 +88,37 @@ func (t *spanTree) insert(added *spanLock) {
 
 func (t *spanTree) remove(removed *spanLock) { t.root = mergeTreaps(t.root.split(removed)) }
 
-func (r *request) conflictsWithSpan(held *spanLock) bool {
-	return held.owner != r.owner && r.mode.conflictsWith(held.mode)
+func (t *Table) conflictsWithSpan(r *request, held *spanLock) bool {
+	return held.owner != r.owner && r.mode.conflictsWith(held.mode) && t.sharesRow(r, held.span, &held.scope)
 }
 
-// isHeldAgainst reports whether a span lock of another owner excludes mode from span.
-func (t *spanTree) isHeldAgainst(owner *Owner, span kv.Span, mode Mode) bool {
-	asked := request{owner: owner, mode: mode}
-	return t.root.find(span, asked.conflictsWithSpan) != nil
+// isSpanHeldAgainst reports whether a span lock of another owner excludes mode from span.
+func (t *Table) isSpanHeldAgainst(owner *Owner, span kv.Span, mode Mode, within *scope) bool {
+	if t.spans.root == nil {
+		return false
+	}
+	asked := request{owner: owner, span: span, mode: mode, scope: *within}
+	return t.spans.root.find(span, func(held *spanLock) bool { return t.conflictsWithSpan(&asked, held) }) != nil
 }
 
-func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode) request {
+func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode, within *scope) request {
 	isUpgrade := span.IsPoint() && t.findRow(span.Start).findHold(owner) != nil
 	if !isUpgrade && len(owner.spans) > 0 {
 		isUpgrade = t.spans.root.find(span, func(held *spanLock) bool { return held.owner == owner }) != nil
 	}
-	return newRequest(owner, span, mode, isUpgrade)
+	asked := newRequest(owner, span, mode, isUpgrade)
+	asked.scope = *within
+	return asked
 }
 
 // findSpanConflict returns what, among span locks and their waiters, keeps owner from adding mode to span.
-func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
+func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
 	if t.spans.root == nil && len(t.spanQueue.waiters) == 0 {
 		return nil
 	}
-	asked := t.newSpanRequest(owner, span, mode)
-	if t.spans.isHeldAgainst(owner, span, mode) || t.findPredecessor(&t.spanQueue, &asked) != nil {
-		return &Conflict{queue: &t.spanQueue, span: span, mode: mode}
+	asked := t.newSpanRequest(owner, span, mode, within)
+	if t.isSpanHeldAgainst(owner, span, mode, within) || t.findPredecessor(&t.spanQueue, &asked) != nil {
+		return &Conflict{queue: &t.spanQueue, span: span, mode: mode, scope: *within}
 	}
 	return nil
 }

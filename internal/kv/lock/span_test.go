@@ -28,7 +28,7 @@ func TestOverlappingSpansOfOneOwnerShareOneLock(t *testing.T) {
 	const end = rowCount + 2*spanCount
 	other := table.GetOrCreateOwner(protocol.TxnID{Start: 2}, 0)
 	for number, expected := range map[int]bool{0: true, end - 1: true, end: false} {
-		if isLocked := table.IsLockedAgainst(other, kv.Span{Start: encodeKey(number)}, mode); isLocked != expected {
+		if isLocked := table.IsLockedAgainst(other, kv.Span{Start: encodeKey(number)}, mode, ""); isLocked != expected {
 			t.Errorf("key %d: got locked = %v, expected %v", number, isLocked, expected)
 		}
 	}

@@ -92,6 +92,8 @@ type hold struct {
 	// index is the position in row.holds.
 	index  int
 	escrow *escrowHold
+	// replacement is set by AcquireWrite.
+	replacement rowChange
 	// requestNumber is that of the owner's latest request when the hold was created.
 	requestNumber protocol.RequestNumber
 }
@@ -128,6 +130,7 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
+	Rows Rows
 	// CountDeltas, unless nil, returns the number of holds on columns of key that committed above after.
 	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
 	budget      budget
@@ -236,66 +239,76 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 	return nil
 }
 
-func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
+func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode, within *scope) *Conflict {
 	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(owner, key, mode, owner.LastRequestAt) {
 		return &Conflict{span: kv.Span{Start: key}, mode: mode}
 	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {
 		return conflict
 	}
-	return t.findSpanConflict(owner, kv.Span{Start: key}, mode)
+	return t.findSpanConflict(owner, kv.Span{Start: key}, mode, within)
 }
 
 // Acquire adds mode to owner's lock on span, absent keys included, or returns what prevents that.
 // The part of span before a conflicting row is locked even then, so that a wide span makes progress.
 func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
-	if span.IsPoint() {
-		return t.acquireRow(owner, span.Start, mode)
-	}
-	conflict := t.findSpanConflict(owner, span, mode)
+	return t.AcquireMatching(owner, span, mode, "")
+}
+
+func (t *Table) acquireSpan(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+	conflict := t.findSpanConflict(owner, span, mode, within)
 	if conflict != nil {
 		return conflict
 	}
-	for _, part := range t.spans.getUncheckedParts(owner, span, mode) {
-		conflict = t.findFirstRowConflict(owner, part, mode)
+	for _, part := range t.spans.getUncheckedParts(owner, span, mode, within) {
+		conflict = t.findFirstRowConflict(owner, part, mode, within)
 		if conflict != nil {
-			t.maybeGrantSuffix(owner, span, mode)
+			t.maybeGrantSuffix(owner, span, mode, within)
 			span.End = conflict.queue.row.key
 			break
 		}
 	}
-	t.grantSpan(owner, span, mode)
+	t.grantSpan(owner, span, mode, within)
 	return conflict
 }
 
 // maybeGrantSuffix locks the part of span after its last conflicting row, if owner already has a part of span and
 // must wait again. Otherwise inserts of ascending keys could stay ahead of it for ever. A first wait leaves the
 // suffix free, so that the awaited transaction can lock higher keys without a deadlock.
-func (t *Table) maybeGrantSuffix(owner *Owner, span kv.Span, mode Mode) {
-	if t.spans.findOwnLock(owner, span, mode) == nil {
+func (t *Table) maybeGrantSuffix(owner *Owner, span kv.Span, mode Mode, within *scope) {
+	if t.spans.findOwnLock(owner, span, mode, within) == nil {
 		return
 	}
 	var lastKey []byte
 	for row := range t.listRows(span) {
-		if t.findConflictOnRow(owner, row, row.findHold(owner), mode) != nil {
+		if t.findConflictInScope(owner, row, mode, within) != nil {
 			lastKey = row.key
 		}
 	}
 	invariant.Assert(lastKey != nil, "the span has a conflicting row")
-	t.grantSpan(owner, kv.Span{Start: slices.Concat(lastKey, []byte{0}), End: span.End}, mode)
+	t.grantSpan(owner, kv.Span{Start: slices.Concat(lastKey, []byte{0}), End: span.End}, mode, within)
 }
 
 // findFirstRowConflict is findConflictOnRow for the rows of span, which is no point.
-func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
+func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
 	if span.IsEmpty() {
 		return nil
 	}
 	for row := range t.listRows(span) {
-		if conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode); conflict != nil {
+		if conflict := t.findConflictInScope(owner, row, mode, within); conflict != nil {
 			return conflict
 		}
 	}
 	return nil
+}
+
+// findConflictInScope is findConflictOnRow for a row in the span of a request.
+func (t *Table) findConflictInScope(owner *Owner, row *rowLock, mode Mode, within *scope) *Conflict {
+	conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode)
+	if conflict == nil || !t.mayInclude(within, kv.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
+		return nil
+	}
+	return conflict
 }
 
 func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
@@ -304,7 +317,7 @@ func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 	if own != nil && t.coversRequest(own, mode) {
 		return nil
 	}
-	conflict := t.findRowConflict(owner, key, row, own, mode)
+	conflict := t.findRowConflict(owner, key, row, own, mode, &scope{})
 	if conflict == nil {
 		t.grant(owner, key, row, own, mode)
 	}
@@ -369,13 +382,15 @@ func (t *Table) listRows(span kv.Span) iter.Seq[*rowLock] {
 	}
 }
 
-// IsLockedAgainst reports whether a lock of another owner excludes mode from span. It disregards waiters.
-func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode) bool {
-	if t.spans.isHeldAgainst(owner, span, mode) {
+// IsLockedAgainst reports whether a lock of another owner prevents AcquireMatching. It disregards waiters.
+func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode, predicate kv.Predicate) bool {
+	within := scope{predicate: predicate}
+	if t.isSpanHeldAgainst(owner, span, mode, &within) {
 		return true
 	}
 	for row := range t.listRows(span) {
-		if row.isHeldAgainst(row.findHold(owner), mode) {
+		isHeld := row.isHeldAgainst(row.findHold(owner), mode)
+		if isHeld && t.mayInclude(&within, kv.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
 			return true
 		}
 	}
@@ -387,7 +402,7 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 	grant := func(span kv.Span, mode Mode) *hold {
 		if !span.IsPoint() {
 			mode.IsPreceding = mode.isShared() // It may have been.
-			t.grantSpan(owner, span, mode)
+			t.grantSpan(owner, span, mode, &scope{})
 			return nil
 		}
 		row := t.findRow(span.Start)
@@ -403,6 +418,8 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 		granted := grant(write.GetSpan(), Mode{Changed: write.Changed, IsExclusive: write.Kind != protocol.Add})
 		if write.Kind == protocol.Add {
 			t.extendEscrow(granted, write.Hold)
+		} else if granted != nil {
+			granted.replacement = newRowChange(&write)
 		}
 	}
 }

@@ -175,7 +175,7 @@ func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 			}
 		case row == nil:
 			t.spans.root.find(waiter.span, func(held *spanLock) bool {
-				return waiter.conflictsWithSpan(held) && !yield(waiter.newEdge(held.owner))
+				return t.conflictsWithSpan(&waiter.request, held) && !yield(waiter.newEdge(held.owner))
 			})
 		default:
 			mode := waiter.mode.extendedBy(row.findHold(waiter.owner))

@@ -25,6 +25,9 @@ import (
 // Table is guarded by its owner's mutex. Callers hold it, exclusively to change anything, unless a
 // method says otherwise.
 type Table struct {
+	// EvaluatePredicate is needed only for reads with a predicate.
+	EvaluatePredicate kv.PredicateEvaluator
+
 	mutex *latch.Latch
 	store *storage.GroupStore
 
@@ -130,13 +133,19 @@ func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOr
 // which a non-global intent may change them; hlc.MaxTimestamp if there is none. It sees only
 // changes above GetThreshold.
 func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
-	next := hlc.MaxTimestamp
+	next := t.findNextRunChange(span, columns, after)
 	for row := range t.listHistories(span, false) {
 		next = min(next, row.findNextChange(columns, after))
 		if oldest := row.intents.findOldest(columns); oldest != nil {
 			next = min(next, oldest.intent.Timestamp)
 		}
 	}
+	return next
+}
+
+// findNextRunChange is FindNextChange for the writes that no history shows.
+func (t *Table) findNextRunChange(span kv.Span, columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
+	next := hlc.MaxTimestamp
 	for _, o := range t.listOverlays(span) {
 		if o.timestamp > after && o.changed&columns != 0 {
 			next = min(next, o.timestamp)

@@ -28,6 +28,8 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 		value.SetInt(1 + random.Int64N(100))
 	case value.CanUint():
 		value.SetUint(1 + random.Uint64N(100))
+	case kind == reflect.String:
+		value.SetString("text")
 	case kind == reflect.Bool:
 		value.SetBool(true)
 	case kind == reflect.Pointer:

@@ -126,6 +126,9 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
 	r.CodeStored(c)
+	for i := range r.Reads {
+		r.Reads[i].codeScope(c)
+	}
 	codec.Slice(c, &r.AbsentKeys, codec.Bytes)
 	codec.Messages(c, &r.RequiredLocks)
 	r.Priority.Code(c)
@@ -138,7 +141,7 @@ func (r *PrepareRequest) CodeStored(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.CodeIdentity(c)
 	codec.Int(c, &r.ValidThrough)
-	codec.Messages(c, &r.Reads)
+	codec.Slice(c, &r.Reads, CodeStoredRead)
 	codec.Messages(c, &r.Writes)
 }
 

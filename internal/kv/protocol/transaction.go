@@ -111,10 +111,20 @@ type Read struct {
 	Timestamp hlc.Timestamp
 	// Locked is set if a lock that was granted at Timestamp covers the read.
 	Locked bool
+	// Predicate restricts the read to the rows that match it (S30).
+	Predicate kv.Predicate
 }
 
 // Code implements codec.Message.
 func (r *Read) Code(c *codec.Codec) {
+	CodeStoredRead(c, r)
+	r.codeScope(c)
+}
+
+func (r *Read) codeScope(c *codec.Codec) { codec.String(c, &r.Predicate) }
+
+// CodeStoredRead codes r as a read of its whole span, which is what a new leader locks.
+func CodeStoredRead(c *codec.Codec, r *Read) {
 	r.Span.Code(c)
 	codeColumns(c, &r.Columns)
 	codec.Int(c, &r.Timestamp)

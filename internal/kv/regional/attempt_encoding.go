@@ -46,7 +46,7 @@ func (p *prepareCommand) Code(c *codec.Codec) {
 type attemptLocks attempt
 
 func (l *attemptLocks) Code(c *codec.Codec) {
-	codec.Messages(c, &l.Reads)
+	codec.Slice(c, &l.Reads, protocol.CodeStoredRead)
 	for i := range l.Writes {
 		if l.Writes[i].Kind == protocol.Add {
 			codec.Pointer(c, &l.Writes[i].Hold)

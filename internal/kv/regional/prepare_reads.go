@@ -67,9 +67,9 @@ func (m *Machine) tryReadLock(
 ) (isGranted bool, conflict *lock.Conflict) {
 	if request.Mode == protocol.OnePhase {
 		// The commit is ordered in this step: a later writer follows it in this log.
-		return !m.Leader.Locks.IsLockedAgainst(owner, read.Span, mode), nil
+		return !m.Leader.Locks.IsLockedAgainst(owner, read.Span, mode, read.Predicate), nil
 	}
-	conflict = m.Leader.Locks.Acquire(owner, read.Span, mode)
+	conflict = m.Leader.Locks.AcquireMatching(owner, read.Span, mode, read.Predicate)
 	return conflict == nil, conflict
 }
 

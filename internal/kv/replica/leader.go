@@ -27,7 +27,7 @@ type Leader struct {
 }
 
 // BeginLeadership is the shared part of Machine.StartLeading.
-func (s *State) BeginLeadership() { s.Leader = new(Leader) }
+func (s *State) BeginLeadership() { s.Leader = &Leader{Locks: lock.Table{Rows: s}} }
 
 // EndLeadership is the shared part of Machine.StopLeading. It answers every waiting request, and returns
 // the commands that were proposed but not applied.

@@ -91,6 +91,9 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 			return ReadResult{Response: s.RefusePrecedence(owner, lock.PrecedenceLost)}
 		}
 	}
+	if r.locksPredicate() {
+		probe.Blocker = nil // Its row does not match, or the lock would not have been granted.
+	}
 	if r.mayMissUndecidedWrites() && !s.IsDecided(&probe) {
 		r.waitCount++
 		if r.waitCount > maxLockingScanWaits {
@@ -106,8 +109,18 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 func (r *Read) mayMissUndecidedWrites() bool {
 	request := r.Request
 	isScan := len(request.Cursors) > 0 && request.LockRows != kv.LockSkipLocked
+	isScan = isScan && !r.locksPredicate()
 	sharedLockPrecedes := request.LockShared && request.MayPrecede && r.response.LockedColumns == 0
 	return isScan || sharedLockPrecedes
+}
+
+// locksPredicate reports whether the request locks spans, but only their rows that may match its predicate (S30).
+func (r *Read) locksPredicate() bool {
+	return r.Request.Predicate != "" && (r.Request.LockShared || r.Request.LockSpans)
+}
+
+func (r *Read) matchesPredicate(pair kv.Pair) bool {
+	return r.State.Versions.EvaluatePredicate.MayMatch(r.Request.Predicate, pair.Key, kv.RowRange{Row: pair.Row})
 }
 
 // checkConditions returns OK unless the request's conditions reject its row, which r.response holds.
@@ -205,7 +218,7 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 			conflict = precedence.AcquirePreceding(owner, span.Start, r.response.Timestamp)
 			return false
 		}
-		blocker := locks.Acquire(owner, span, mode)
+		blocker := locks.AcquireMatching(owner, span, mode, request.Predicate)
 		if request.LockRows != kv.LockSkipLocked {
 			conflict = blocker
 		}
@@ -229,7 +242,7 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 		page := &r.response.Pages[i]
 		// The lock table may keep a key, which the response's memory does not outlast.
 		page.Pairs = slices.DeleteFunc(page.Pairs, func(pair kv.Pair) bool {
-			return rowMode.IsExclusive && acquire(kv.Span{Start: slices.Clone(pair.Key)}, rowMode)
+			return rowMode.IsExclusive && r.matchesPredicate(pair) && acquire(kv.Span{Start: slices.Clone(pair.Key)}, rowMode)
 		})
 		covered, _ := request.Cursors[i].Split(slices.Clone(page.Boundary))
 		if request.LockAhead {

@@ -43,7 +43,7 @@ func (s *State) LockExclusively(owner *lock.Owner, write *protocol.Write) (proto
 		// Chunks may have been cleared while the transaction had no owner.
 		return protocol.Conflict, nil
 	}
-	conflict := s.Leader.Locks.Acquire(owner, write.GetSpan(), lock.Mode{IsExclusive: true, Changed: write.Changed})
+	conflict := s.Leader.Locks.AcquireWrite(owner, write)
 	if conflict != nil {
 		return protocol.Blocked, conflict
 	}
@@ -75,7 +75,7 @@ func (s *State) ValidateReadThrough(owner *lock.Owner, read protocol.Read, throu
 	if isLocked && !owner.HasPrecededIn(read.Span) {
 		return protocol.OK, hlc.MaxTimestamp
 	}
-	change := s.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp)
+	change := s.Versions.FindNextChangeOfRead(&read, read.Timestamp)
 	if change <= through {
 		return protocol.Conflict, change
 	}
@@ -90,7 +90,14 @@ func (s *State) ValidateReadThrough(owner *lock.Owner, read protocol.Read, throu
 func (s *State) IsOverwritten(read protocol.Read, now hlc.Timestamp) bool {
 	probe := mvcc.Probe{Columns: read.Columns, Timestamp: now}
 	s.Versions.Inspect(read.Span, &probe)
-	return probe.LastChange > read.Timestamp && s.hasChangesInMemory(read.Span, read.Timestamp)
+	return probe.LastChange > read.Timestamp && s.hasChangesInMemory(read.Span, read.Timestamp) &&
+		s.Versions.FindNextChangeOfRead(&read, read.Timestamp) <= now
+}
+
+// MayMatchUnsettled implements lock.Rows.
+func (s *State) MayMatchUnsettled(predicate kv.Predicate, key []byte, now hlc.Timestamp, pending kv.RowRange,
+	replacements []protocol.Write) bool {
+	return s.Versions.MayMatchSince(predicate, key, now.Add(-protocol.GetCommitWait(s.MaxOffset)), pending, replacements)
 }
 
 // hasChangesInMemory reports whether every change of span above timestamp is in memory.

@@ -231,6 +231,9 @@ func (t *transaction) bufferWrite(added bufferedWrite) error {
 	if err := t.gateway.checkGrowth(&added.Write); err != nil {
 		return err
 	}
+	if index := kv.GetIndexID(added.Key); added.Kind == protocol.Add && !slices.Contains(t.reads.deltaIndexes, index) {
+		t.reads.deltaIndexes = append(t.reads.deltaIndexes, index)
+	}
 	t.writes.add(added)
 	t.byteCount += added.getSize()
 	return t.enforceMemoryBudget()

@@ -230,7 +230,8 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.ConflictWait:
 		return g.awaitAllClocks(ctx, effects.Timestamp)
 	case commit.Rechecking:
-		return t.moveSnapshot(ctx, max(t.snapshot.timestamp, g.host.Clock.Now()))
+		target := max(t.snapshot.timestamp, g.host.Clock.Now())
+		return t.extendReadsDuring(target, func() error { return t.moveSnapshot(ctx, target) })
 	case commit.BackingOff:
 		if stalled := c.findStalledRegion(t); stalled != 0 {
 			return t.awaitCurrentFrontier(ctx, stalled) // Its error names the cause.

@@ -19,6 +19,8 @@ type readSet struct {
 	assumedKeys [][]byte
 	// statements divides spans and conditions by statement.
 	statements []statementExtent
+	// deltaIndexes are the indexes in which the transaction has buffered a delta.
+	deltaIndexes []kv.IndexID
 	// hasSchema is set while spans has the read of kv.SchemaVersionKey.
 	hasSchema bool
 	// omitsSpans is set once a read-only transaction with a fixed snapshot stops recording.
@@ -29,6 +31,8 @@ type readSet struct {
 	validity           validityInterval
 	// aheadOfSnapshotFrom is set while the snapshot follows a locking read: the lowest timestamp of its results.
 	aheadOfSnapshotFrom hlc.Timestamp
+	// extension is set during extendReadsDuring.
+	extension *readExtension
 }
 
 // statementExtent says where the entries of a statement begin in the read set.
@@ -43,6 +47,7 @@ func (r *readSet) recycle() {
 	*r = readSet{
 		spans: recycleSlice(r.spans), conditions: recycleSlice(r.conditions),
 		assumedKeys: recycleSlice(r.assumedKeys), statements: recycleSlice(r.statements),
+		deltaIndexes: recycleSlice(r.deltaIndexes),
 	}
 }
 

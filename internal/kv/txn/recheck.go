@@ -136,6 +136,9 @@ func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall 
 func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read,
 	origin, target hlc.Timestamp) (isSame bool, err error) {
 	for len(reads) > 0 {
+		if err := t.maybeExtendReads(ctx); err != nil {
+			return false, err
+		}
 		before, isReadable, err := t.readFirstPages(ctx, reads, origin)
 		if err != nil || !isReadable {
 			return false, err
@@ -151,7 +154,10 @@ func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read,
 				boundary = after[i].Boundary
 			}
 			covered, rest := (&protocol.Cursor{Span: read.Span}).Split(boundary)
-			isOutside := func(pair kv.Pair) bool { return !covered.Contains(pair.Key) }
+			isOutside := func(pair kv.Pair) bool {
+				matches := t.gateway.host.EvaluatePredicate.MayMatch(read.Predicate, pair.Key, kv.RowRange{Row: pair.Row})
+				return !covered.Contains(pair.Key) || !matches
+			}
 			isEqual := func(a, b kv.Pair) bool {
 				return bytes.Equal(a.Key, b.Key) && kv.EqualColumns(a.Row, b.Row, read.Columns)
 			}
@@ -184,6 +190,9 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 				c.read.Keys = append(c.read.Keys, read.Span.Start)
 			} else {
 				cursor := protocol.Cursor{Span: read.Span, Limit: maxPageRows}
+				if t.isRemote(c.Home) {
+					cursor.Limit = maxRemotePageRows
+				}
 				cursor.Span, _ = cursor.Split(boundary)
 				c.read.Cursors = append(c.read.Cursors, cursor)
 			}

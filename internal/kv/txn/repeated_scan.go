@@ -83,7 +83,7 @@ func (h *scanHistory) endTransaction(isComplete bool) {
 func (t *transaction) isRepeatable(scans []kv.Scan, options kv.ReadOptions) bool {
 	switch {
 	case t.locks.requirement == kv.OptimisticLocks || t.options.ReadOnly || t.retry.isRetry() || t.retry.locksReads:
-	case len(scans) != 1 || scans[0].Done || scans[0].Span.IsEmpty() || options.LockShared:
+	case len(scans) != 1 || scans[0].Done || scans[0].Span.IsEmpty() || options.LockShared || options.Predicate != "":
 	case t.snapshot.state != snapshotFresh || t.snapshot.wasRefreshed || t.activeView != nil || t.isBulk():
 	default:
 		start := scans[0].Span.Start

@@ -37,6 +37,7 @@ type indexReader struct {
 	rowGoal int
 	// spanLimit and primaryRowLimit bound the keys of a request once rows have been too large (wide_rows.go).
 	spanLimit, primaryRowLimit int
+	predicates                 readPredicates
 
 	cache     rowCache
 	keys      [][]byte
@@ -56,6 +57,9 @@ type page struct {
 
 func (r *indexReader) reset(rowGoal int) {
 	r.spanBuilder.reset()
+	if r.predicates.execution != r.s.root.execution {
+		r.predicates = readPredicates{}
+	}
 	r.scans, r.groupBounds = r.scans[:0], append(r.groupBounds[:0], 0)
 	r.group, r.fetchedGroups, r.rowGoal, r.spanLimit = 0, 0, rowGoal, maxRequestSpans
 }
@@ -84,6 +88,9 @@ func (r *indexReader) addGroups() (groupCount int, err error) {
 
 // next decodes the next entry of the groups below groupLimit.
 func (r *indexReader) next(groupLimit int) (bool, error) {
+	if r.predicates.execution != 0 && r.predicates.settingsVersion != r.s.root.SettingsVersion {
+		r.followSettings()
+	}
 	for r.group < groupLimit {
 		index, err := r.selectScan()
 		if err != nil {
@@ -213,6 +220,10 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 		return err
 	}
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory}
+	if r.read.HasResidual {
+		r.encodePredicates()
+		options.Predicate = r.predicates.entries
+	}
 	if r.read.primaryDecoder == nil {
 		options.Lock, options.AllowsHolds = r.getLockPolicy(), r.access.IsPoint
 	} else if r.read.Lock == kv.NoLock {
@@ -311,9 +322,12 @@ func (r *indexReader) readPrimaryRows(scans []kv.Scan) error {
 			r.keys = append(r.keys, slices.Clip(r.keyBytes[start:]))
 		}
 	}
+	if len(r.keys) >= minFilteredLookupKeys {
+		r.encodePredicates()
+	}
 	options := kv.ReadOptions{
 		Columns: r.read.primaryDecoder.Columns, Lock: r.getLockPolicy(), IsUntracked: r.read.IsUntracked,
-		Memory: r.s.RowMemory,
+		Memory: r.s.RowMemory, Predicate: r.predicates.primaryRows,
 	}
 	if len(r.keys) > 1 {
 		options.MaxBytes = r.s.getMaxRequestBytes()

@@ -24,6 +24,9 @@ type TableRead struct {
 	IsUntracked bool
 	// RowGoal, unless nil or NULL, is the number of rows that the consumer expects to read.
 	RowGoal Expr
+	// Filter may be nil. Unless HasResidual is set, Access enforces all of it.
+	Filter      *RowFilter
+	HasResidual bool
 
 	ordinals []int
 	decoder  *table.Decoder

@@ -99,15 +99,15 @@ type accessPath struct {
 	exec.IndexAccess
 	// rangeTerms are the comparisons behind HasRange.
 	rangeTerms []comparison
-	// residual holds the filters that the access does not enforce.
-	residual                              []exec.Expr
+	// residual holds those of filters that the access does not enforce.
+	filters, residual                     []exec.Expr
 	spanCount, homeCount, scannedRowCount float64
 	// setupCost is paid once by an operator, however many outer rows it reads for.
 	setupCost float64
 }
 
 func (t *tableSource) newAccessPath(index *boundIndex, r *restrictions, ordering []sortKey) *accessPath {
-	a := &accessPath{IndexAccess: exec.IndexAccess{Index: index.Index}}
+	a := &accessPath{IndexAccess: exec.IndexAccess{Index: index.Index}, filters: r.filters}
 	var enforced []*restriction
 	a.Prefixes, enforced = r.matchPrefix(index.keys)
 	if t.region != nil {

@@ -116,6 +116,7 @@ func (t *tableSource) newRead(access *accessPath, rowGoal exec.Expr) exec.TableR
 	return exec.TableRead{
 		Access: access.IndexAccess, Alias: t.alias, FirstSlot: t.firstSlot, RowGoal: rowGoal,
 		DefersLockInView: t.compiler.locksRowsAtFetch && t.recheck == nil,
+		Filter:           t.newRowFilter(access), HasResidual: len(access.residual) > 0,
 	}
 }
 

@@ -1,0 +1,30 @@
+package main
+
+// predicateMutations remove the rules that narrow the conflicts of scans (S30) and of bulk transactions (S31).
+var predicateMutations = []mutation{
+	{"tools/faults", "TestRandomFilteredScans", "kv/mvcc/predicate.go",
+		"m.mayMatch(rows.WithRow(m.getVersion(v.timestamp-1))) || ", ""},
+	{"server", "TestS30ScanConflictsOnlyWithMatchingRows", "kv/mvcc/predicate.go",
+		" || m.mayMatch(rows.WithRow(m.getVersion(v.timestamp)))", ""},
+	{"server", "TestS30ScanConflictsOnlyWithMatchingRows", "kv/mvcc/predicate.go",
+		"anyCounters.Unknown |= row.deltas.columns", ""},
+	{"server", "TestS30ScanConflictsOnlyWithMatchingRows", "kv/txn/recheck.go",
+		"|| !matches", `|| !matches || read.Predicate != ""`},
+	{"server", "TestS30LockedScanDelaysOnlyMatchingWrites", "kv/lock/scope.go", "include(added)", ""},
+	{"server", "TestS30LockedScanDelaysOnlyMatchingWrites", "kv/lock/scope.go",
+		"row != nil && row.escrow != nil", "false"},
+	{"server", "TestS30ScanWaitsOnlyForMatchingPendingWrites", "kv/lock/scope.go",
+		"own.replacement = written.change", ""},
+	{"server", "TestS30ScanWaitsUntilAChangeOutOfItsFilterIsSettled", "kv/replica/validate.go",
+		"key, now.Add(-protocol.GetCommitWait(s.MaxOffset)),", "key, now,"},
+	{"server", "TestS30ReplacementAfterAHoldWaitsForALockedScan", "kv/lock/scope.go",
+		" || t.isSpanHeldAgainst(owner, write.GetSpan(), mode, &written)", ""},
+	{"server", "TestS30FilterSeesTheOwnDeltaOfItsTransaction", "kv/txn/read.go",
+		"t.reads.deltaIndexes,", "t.reads.deltaIndexes[:0],"},
+	{"server", "TestS30FilterFollowsSettings", "sql/exec/reader.go", "r.followSettings()", ""},
+	{"server", "TestS30ManyChangedRowsAreAllChecked", "kv/host/sliced_check.go",
+		"response.Status != protocol.OK || len(rest) == 0", "true"},
+	{"server", "TestLongScanCommitsBesideInserts", "kv/txn/long_statement.go", "if t.options.ReadOnly {", "if true {"},
+	{"server", "TestLongScanCommitsBesideInserts", "kv/txn/long_statement.go",
+		"read.Timestamp = extension.through", ""},
+}
