@@ -306,6 +306,8 @@ type ReadOptions struct {
 	IsUntracked bool
 	// SkipsOptionalLocks keeps a read from taking the locks that its statement has learned, or those of a retry.
 	SkipsOptionalLocks bool
+	// AreRowsUnused says that no other transaction is expected to write in the scanned spans, so a bulk one may lock them.
+	AreRowsUnused bool
 	// SeeStatementWrites includes the current statement's own writes, as constraint checks need.
 	SeeStatementWrites bool
 	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.

@@ -27,4 +27,6 @@ var predicateMutations = []mutation{
 	{"server", "TestLongScanCommitsBesideInserts", "kv/txn/long_statement.go", "if t.options.ReadOnly {", "if true {"},
 	{"server", "TestLongScanCommitsBesideInserts", "kv/txn/long_statement.go",
 		"read.Timestamp = extension.through", ""},
+	{"server", "TestS31BulkDeletionConflictsOnlyOnItsOwnRows", "kv/lock/key_set.go", "within.keys.addPrefix(parts[i].Start)", ""},
+	{"server", "TestS31BulkDeletionConflictsOnlyOnItsOwnRows", "kv/mvcc/run_keys.go", " || span.Contains(reader.Key)", ""},
 }

@@ -25,6 +25,7 @@ type Owner struct {
 	holds   []*hold
 	spans   []*spanLock
 	waiters []*Waiter
+	keySets map[Mode]*keySet
 	// firstActiveRequest follows every request that has been withdrawn.
 	firstActiveRequest protocol.RequestNumber
 	// precededKeys are the rows of the holds with Mode.IsPreceding.

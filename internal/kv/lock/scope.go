@@ -12,14 +12,23 @@ type Rows interface {
 	// predicate if any of the deltas of pending and of replacements commit.
 	MayMatchUnsettled(predicate kv.Predicate, key []byte, now hlc.Timestamp, pending kv.RowRange,
 		replacements []protocol.Write) bool
+	// MayRunChange reports whether run may have a key in span.
+	MayRunChange(run *protocol.Run, span kv.Span) bool
 }
 
 // scope narrows a lock or a request to a part of its span. The zero value is the whole span.
 type scope struct {
 	// predicate restricts a span to the rows that may match it (S30).
 	predicate kv.Predicate
+	// keys and run, unless nil, restrict it to their keys (S31).
+	keys *keySet
+	run  *protocol.Run
 	// change is what a request for one row would write.
 	change rowChange
+}
+
+func (s *scope) hasSameRows(other *scope) bool {
+	return s.predicate == other.predicate && s.keys == other.keys && s.run == other.run
 }
 
 // rowChange is the part of a protocol.Write that outlasts its request. The zero value changes nothing.
@@ -74,7 +83,15 @@ func (t *Table) sharesRow(r *request, otherSpan kv.Span, otherScope *scope) bool
 
 // mayInclude reports whether s may include a row of span. If span is a point, change may be written to it.
 func (t *Table) mayInclude(s *scope, span kv.Span, change rowChange, now hlc.Timestamp) bool {
-	return s.predicate == "" || !span.IsPoint() || t.mayMatch(s.predicate, span.Start, change, now)
+	switch {
+	case s.run != nil:
+		return t.Rows.MayRunChange(s.run, span)
+	case !span.IsPoint():
+		return true
+	case s.keys != nil:
+		return s.keys.hasPrefixOf(span.Start)
+	}
+	return s.predicate == "" || t.mayMatch(s.predicate, span.Start, change, now)
 }
 
 // AcquireMatching is Acquire for the rows of span that may match predicate, before or after a write (S30).
@@ -89,7 +106,7 @@ func (t *Table) AcquireMatching(owner *Owner, span kv.Span, mode Mode, predicate
 func (t *Table) AcquireWrite(owner *Owner, write *protocol.Write) *Conflict {
 	mode := Mode{IsExclusive: true, Changed: write.Changed}
 	if write.Kind == protocol.Bulk {
-		return t.Acquire(owner, write.GetSpan(), mode)
+		return t.acquireSpan(owner, write.GetSpan(), mode, &scope{run: write.Run})
 	}
 	row, written := t.findRow(write.Key), scope{change: newRowChange(write)}
 	own := row.findHold(owner)

@@ -63,7 +63,7 @@ func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode, within *sc
 		return nil
 	}
 	return t.root.find(span, func(held *spanLock) bool {
-		return held.owner == owner && held.requestedMode == mode && held.scope.predicate == within.predicate
+		return held.owner == owner && held.requestedMode == mode && held.scope.hasSameRows(within)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // overlay is a committed run. Reads apply its chunks on the fly until its
-// rows are rewritten (rewrite.go). For conflicts it counts as a change of every key in its span.
+// rows are rewritten (rewrite.go).
 // One without chunks is a clear: it deletes the rows of its span, and ends with the flush that reaches it.
 type overlay struct {
 	version

@@ -147,7 +147,7 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 func (t *Table) findNextRunChange(span kv.Span, columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
 	next := hlc.MaxTimestamp
 	for _, o := range t.listOverlays(span) {
-		if o.timestamp > after && o.changed&columns != 0 {
+		if o.timestamp > after && o.changed&columns != 0 && t.MayRunChange(o.run, span) {
 			next = min(next, o.timestamp)
 		}
 	}

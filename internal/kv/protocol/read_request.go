@@ -91,6 +91,8 @@ type ReadRequest struct {
 	LockShared bool
 	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
 	LockSpans bool
+	// IsSparse restricts LockSpans to Keys and to the whole spans of Cursors, which are results of kv.PrefixSpan (S31).
+	IsSparse bool
 	// Predicate restricts the locks of Cursors to the rows that match it (S30). The pages have the other rows too.
 	Predicate kv.Predicate
 	// LockAhead extends the span locks from the returned pages to the whole spans of Cursors.
@@ -154,6 +156,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Constraints)
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
+	codec.Bool(c, &r.IsSparse)
 	codec.String(c, &r.Predicate)
 	codec.Bool(c, &r.LockAhead)
 	codec.Bool(c, &r.MayPrecede)

@@ -111,6 +111,8 @@ type Read struct {
 	Timestamp hlc.Timestamp
 	// Locked is set if a lock that was granted at Timestamp covers the read.
 	Locked bool
+	// IsSparse restricts the read to the keys that the transaction has locked, for as long as it holds those locks (S31).
+	IsSparse bool
 	// Predicate restricts the read to the rows that match it (S30).
 	Predicate kv.Predicate
 }
@@ -121,7 +123,10 @@ func (r *Read) Code(c *codec.Codec) {
 	r.codeScope(c)
 }
 
-func (r *Read) codeScope(c *codec.Codec) { codec.String(c, &r.Predicate) }
+func (r *Read) codeScope(c *codec.Codec) {
+	codec.Bool(c, &r.IsSparse)
+	codec.String(c, &r.Predicate)
+}
 
 // CodeStoredRead codes r as a read of its whole span, which is what a new leader locks.
 func CodeStoredRead(c *codec.Codec, r *Read) {

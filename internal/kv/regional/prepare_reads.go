@@ -65,6 +65,9 @@ func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest,
 func (m *Machine) tryReadLock(
 	owner *lock.Owner, request *protocol.PrepareRequest, read protocol.Read, mode lock.Mode,
 ) (isGranted bool, conflict *lock.Conflict) {
+	if m.HoldsSparseRead(owner, read) {
+		return true, nil
+	}
 	if request.Mode == protocol.OnePhase {
 		// The commit is ordered in this step: a later writer follows it in this log.
 		return !m.Leader.Locks.IsLockedAgainst(owner, read.Span, mode, read.Predicate), nil

@@ -209,6 +209,9 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 	if request.LockShared {
 		spanMode.Shared, spanMode.IsPreceding = columns, mayPrecede
 	}
+	if request.IsSparse {
+		return locks.AcquireParts(owner, slices.Collect(request.Spans), spanMode)
+	}
 	// acquire reports whether span is skipped. After a conflict it does nothing.
 	acquire := func(span kv.Span, mode lock.Mode) (isSkipped bool) {
 		if conflict != nil || mode == (lock.Mode{}) {

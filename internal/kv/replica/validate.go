@@ -94,6 +94,16 @@ func (s *State) IsOverwritten(read protocol.Read, now hlc.Timestamp) bool {
 		s.Versions.FindNextChangeOfRead(&read, read.Timestamp) <= now
 }
 
+// HoldsSparseRead reports whether the locks of owner, which may be nil, still protect each key of a sparse read (S31).
+func (s *State) HoldsSparseRead(owner *lock.Owner, read protocol.Read) bool {
+	return read.IsSparse && s.isLockedSinceRead(owner, read) && !owner.HasPrecededIn(read.Span)
+}
+
+// MayRunChange implements lock.Rows.
+func (s *State) MayRunChange(run *protocol.Run, span kv.Span) bool {
+	return s.Versions.MayRunChange(run, span)
+}
+
 // MayMatchUnsettled implements lock.Rows.
 func (s *State) MayMatchUnsettled(predicate kv.Predicate, key []byte, now hlc.Timestamp, pending kv.RowRange,
 	replacements []protocol.Write) bool {

@@ -58,29 +58,37 @@ func describeSpillError(err error) error {
 	return pgerror.New(pgerrcode.IOError, "could not use the transaction's temporary file: %v", err)
 }
 
-// condenseReads replaces the unlocked reads of single keys with one span per index and column set.
-// Locked reads need no such step: in a bulk transaction they are spans already.
+// condenseReads replaces the unlocked reads of single keys with one span per index, column set and predicate.
 func (t *transaction) condenseReads() {
-	covers := map[kv.ColumnSet]*kv.Cover{}
+	const maxPredicateCount = 64
+	type readKind struct {
+		columns   kv.ColumnSet
+		predicate kv.Predicate
+	}
+	covers := map[readKind]*kv.Cover{}
 	t.reads.spans = slices.DeleteFunc(t.reads.spans, func(read protocol.Read) bool {
 		// A span of schema rows would include those of other tables.
 		if read.Locked || !read.Span.IsPoint() || kv.GetIndexID(read.Span.Start).IsInternal() {
 			return false
 		}
-		if covers[read.Columns] == nil {
-			covers[read.Columns] = new(kv.Cover)
+		kind := readKind{read.Columns, read.Predicate}
+		if len(covers) > maxPredicateCount {
+			kind.predicate = ""
 		}
-		covers[read.Columns].Add(read.Span.Start)
+		if covers[kind] == nil {
+			covers[kind] = new(kv.Cover)
+		}
+		covers[kind].Add(read.Span.Start)
 		return true
 	})
-	for columns, cover := range covers {
+	for kind, cover := range covers {
 		for _, span := range cover.ListSpans() {
-			t.reads.spans = append(t.reads.spans, protocol.Read{Span: span, Columns: columns, Timestamp: t.snapshot.timestamp})
+			t.reads.spans = append(t.reads.spans, protocol.Read{
+				Span: span, Columns: kind.columns, Predicate: kind.predicate, Timestamp: t.snapshot.timestamp,
+			})
 		}
 	}
-	// The reads of the current statement can no longer be told apart.
-	t.statement.firstRead = len(t.reads.spans)
-	t.forgetStatementExtents()
+	t.mergeLockedReads()
 }
 
 // maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports
@@ -149,6 +157,7 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 	if len(t.reads.spans) > maxExactReadCount {
 		t.condenseReads()
 	}
+	t.mergeLockedReads()
 	s := stager{txn: t, rowSizes: map[kv.GroupID]*storedSizeEstimator{}}
 	for written := range t.writes.listFinal {
 		if err := t.gateway.checkGrowth(&written.Write); err != nil {
@@ -239,6 +248,9 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 			return err
 		}
 		s.requests = slices.Delete(s.requests, 0, 1)
+	}
+	if err := s.txn.maybeAdvanceSnapshot(ctx); err != nil {
+		return err
 	}
 	return s.txn.enforceMemoryBudget()
 }

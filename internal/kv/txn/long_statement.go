@@ -39,6 +39,9 @@ func (t *transaction) maybeAdvanceSnapshot(ctx context.Context) error {
 		state.dueAt = cmp.Or(state.dueAt, latest.Add(advanceInterval))
 		return nil
 	}
+	if t.isBulk() {
+		t.mergeLockedReads()
+	}
 	target := max(t.snapshot.timestamp, clock.Now())
 	if err := t.extendReadsDuring(target, func() error { return t.moveSnapshotIfUnchanged(ctx, target) }); err != nil {
 		return err

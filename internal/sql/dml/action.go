@@ -228,7 +228,7 @@ func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit 
 		}
 	}
 	row := r.child.allocateRow()
-	options := kv.ReadOptions{Columns: r.childDecoder.Columns, SeeStatementWrites: true}
+	options := kv.ReadOptions{Columns: r.childDecoder.Columns, SeeStatementWrites: true, AreRowsUnused: true}
 	for chunk := range slices.Chunk(scans, maxScansPerCall) {
 		err := table.VisitPairs(s.Ctx, s.Txn, chunk, options, func(pair kv.Pair) error {
 			if err := r.childDecoder.Decode(pair.Key, pair.Row, row); err != nil {

@@ -1,0 +1,79 @@
+package lock
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"regionsql/internal/kv"
+)
+
+// maxKeySetSize bounds the memory of a keySet to about 80 MB.
+const maxKeySetSize = 1 << 22
+
+var keySetSeed = maphash.MakeSeed()
+
+// keySet holds the key prefixes that a bulk transaction has locked with one mode (S31). A collision only causes a wait.
+type keySet struct {
+	hashes  map[uint64]struct{}
+	lengths []int
+}
+
+func (s *keySet) addPrefix(prefix []byte) {
+	s.hashes[maphash.Bytes(keySetSeed, prefix)] = struct{}{}
+	if !slices.Contains(s.lengths, len(prefix)) {
+		s.lengths = append(s.lengths, len(prefix))
+	}
+}
+
+func (s *keySet) hasPrefixOf(key []byte) bool {
+	return slices.ContainsFunc(s.lengths, func(length int) bool {
+		_, isFound := s.hashes[maphash.Bytes(keySetSeed, key[:min(length, len(key))])]
+		return isFound
+	})
+}
+
+// AcquireParts locks parts, which are points or results of kv.PrefixSpan. The keys between them stay free for
+// requests for single rows.
+func (t *Table) AcquireParts(owner *Owner, parts []kv.Span, mode Mode) *Conflict {
+	if owner.keySets == nil {
+		owner.keySets = map[Mode]*keySet{}
+	}
+	if owner.keySets[mode] == nil {
+		owner.keySets[mode] = &keySet{hashes: map[uint64]struct{}{}}
+	}
+	within := scope{keys: owner.keySets[mode]}
+	if len(within.keys.hashes) >= maxKeySetSize {
+		within.keys = nil
+	}
+	var cover kv.Cover
+	for _, part := range parts {
+		if cover.Add(part.Start); !part.IsPoint() {
+			cover.Add(part.End)
+		}
+	}
+	for _, span := range cover.ListSpans() {
+		if conflict := t.acquireCover(owner, span, mode, &within); conflict != nil {
+			return conflict
+		}
+	}
+	for i := 0; within.keys != nil && i < len(parts); i++ {
+		for row := range t.listRows(parts[i]) {
+			if conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode); conflict != nil {
+				return conflict
+			}
+		}
+		within.keys.addPrefix(parts[i].Start)
+	}
+	return nil
+}
+
+func (t *Table) acquireCover(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+	if within.keys == nil {
+		return t.acquireSpan(owner, span, mode, within)
+	}
+	conflict := t.findSpanConflict(owner, span, mode, within)
+	if conflict == nil {
+		t.grantSpan(owner, span, mode, within)
+	}
+	return conflict
+}
