@@ -76,6 +76,8 @@ var Scenarios = []Scenario{
 		prepare: repricing{batchSize: 1000, killsLeader: true}.prepare, inject: (*run).killNodeDuringRepricing},
 	{Name: "reprice-small", prepare: (*run).addSmallRepricings,
 		Description: "Reprice half of the catalog by 25 rows of a category, from 1,500 connections in another region"},
+	{Name: "scan-and-retention", Description: "Write the sum of all regions' earlier orders, and delete the oldest tenth",
+		prepare: (*run).prepareRetention, inject: (*run).runBatchStatements, evaluate: (*run).evaluateRetention},
 	{Name: "price-churn", prepare: (*run).addPriceChurn,
 		Description: "Change the price of each of the 16 best sellers every 2 s"},
 	{Name: "flash-sale", Description: "Sell 200 units by single statements, at twice the highest rate",

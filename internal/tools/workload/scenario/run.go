@@ -45,7 +45,9 @@ type run struct {
 	// repricingHalfway is closed by shop.Repricing.OnHalfway.
 	repricingHalfway chan struct{}
 	// isRegionCutOff is set once region has been isolated.
-	isRegionCutOff atomic.Bool
+	isRegionCutOff  atomic.Bool
+	batchStatements []batchStatement
+	batchCriteria   []report.Criterion
 
 	mutex   sync.Mutex
 	sockets map[string][]net.Conn // by the node's SQL address
