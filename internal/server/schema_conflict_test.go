@@ -234,3 +234,32 @@ func TestCopyOutlastsUnrelatedSchemaChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestCatalogReaderConflictsOnlyWithItsDatabase(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		admin := cluster.Connect(1)
+		servertest.Execute(t, admin, "CREATE DATABASE other")
+		config := admin.Config()
+		config.Database = "other"
+		other, err := pgx.ConnectConfig(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer other.Close(t.Context())
+		for i, test := range []struct {
+			connection   *pgx.Conn
+			change, code string
+		}{
+			{other, "CREATE SCHEMA app; CREATE TYPE mood AS ENUM (); CREATE TABLE added (id serial)", ""},
+			{other, "DROP TABLE added; DROP TYPE mood", ""},
+			{other, "CREATE ROLE added", "40001"},
+			{admin, "CREATE TABLE added ()", "40001"},
+		} {
+			migrator := cluster.Connect(1)
+			servertest.Execute(t, migrator, "BEGIN; SELECT count(*) FROM information_schema.tables")
+			servertest.Execute(t, test.connection, test.change)
+			expectSQLState(t, migrator, test.change, fmt.Sprintf("CREATE TABLE migrated%d (); COMMIT", i), test.code)
+			servertest.Execute(t, migrator, "ROLLBACK")
+		}
+	})
+}

@@ -23,7 +23,8 @@ Each descriptor row holds the version that wrote it, so a long transaction's com
 | Privileges | The session's roles, view owners, and all roles of which those are members | |
 | The search path | Each entry, by name, whether or not it exists | Any change of that schema; a new name in it that another schema has too |
 | An enum | The database | Any change of an existing enum in it |
-| `pg_catalog`, a backup, or an error other than class 23 and `55P03` before `ROLLBACK TO` | The version: no narrowing | |
+| `pg_catalog` | The catalog of its database, and that of the roles, databases and regions | Any change of an object in those |
+| A view of the schema `regionsql`, a backup, or an error other than class 23 and `55P03` before `ROLLBACK TO` | The version: no narrowing | |
 
 A transaction that locks the version is not narrowed either: a schema change, or a retry after two conflicts on global rows.
 

@@ -29,4 +29,5 @@ var predicateMutations = []mutation{
 		"read.Timestamp = extension.through", ""},
 	{"server", "TestS31BulkDeletionConflictsOnlyOnItsOwnRows", "kv/lock/key_set.go", "within.keys.addPrefix(parts[i].Start)", ""},
 	{"server", "TestS31BulkDeletionConflictsOnlyOnItsOwnRows", "kv/mvcc/run_keys.go", " || span.Contains(reader.Key)", ""},
+	{"server", "TestCatalogReaderConflictsOnlyWithItsDatabase", "sql/schema/usage.go", "if u.includesCatalog {", "if false {"},
 }

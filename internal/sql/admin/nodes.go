@@ -44,7 +44,9 @@ func getController(c *builtin.Context) *placement.Controller { return getMonitor
 // getResolver makes the transaction depend on the whole catalog.
 func getResolver(c *builtin.Context) *schema.Resolver {
 	resolver := c.Catalog.(*schema.Resolver)
-	resolver.RecordUse(0)
+	if resolver.Used != nil {
+		resolver.Used.AddAll()
+	}
 	return resolver
 }
 

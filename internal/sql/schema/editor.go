@@ -98,6 +98,9 @@ func (e *Editor) Save(txn kv.Txn) error {
 		slices.Sort(changed)
 		changed = slices.Compact(changed)
 	}
+	if err := e.saveCatalogUseRows(txn, changed); err != nil {
+		return err
+	}
 	if err := e.saveSearchRows(txn, changed); err != nil {
 		return err
 	}

@@ -18,12 +18,13 @@ type Resolver struct {
 	Used *UsedObjects
 }
 
-// RecordUse notes that a running statement depends on the relation oid, or, if that is none, on the whole catalog.
+// RecordUse notes that a running statement depends on the relation oid, or, if that is none, on the catalog of its database.
 func (r *Resolver) RecordUse(oid OID) {
 	switch {
 	case r.Used == nil:
 	case r.Catalog.GetTable(oid) == nil:
-		r.Used.AddAll()
+		r.Used.Add(r.Database)
+		r.Used.includesCatalog = true
 	default:
 		r.Used.Add(oid)
 	}

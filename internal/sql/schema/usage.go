@@ -21,6 +21,8 @@ type UsedObjects struct {
 	// regionParities marks the rows of getRegionKey for the generations that the transaction has run in.
 	regionParities [2]bool
 	includesAll    bool
+	// includesCatalog stands for all objects of the recorded databases, and all that belong to no database.
+	includesCatalog bool
 }
 
 // Reset empties u and keeps its memory.
@@ -35,11 +37,11 @@ func (u *UsedObjects) Add(oid OID) {
 	}
 }
 
-// AddAll records a use that any schema change may affect, such as a query of pg_catalog.
+// AddAll records a use that any schema change may affect, such as a backup.
 func (u *UsedObjects) AddAll() { u.includesAll = true }
 
-// IncludesAll reports whether AddAll was called.
-func (u *UsedObjects) IncludesAll() bool { return u.includesAll }
+// IncludesAll reports whether any schema change in a recorded database would conflict.
+func (u *UsedObjects) IncludesAll() bool { return u.includesAll || u.includesCatalog }
 
 // AddResolver records the database, the user, the search path and the regions of resolver.
 func (u *UsedObjects) AddResolver(resolver *Resolver) {
@@ -55,7 +57,7 @@ func (u *UsedObjects) AddResolver(resolver *Resolver) {
 
 // ListKeys returns the rows on which the recorded uses of catalog depend, or nil after AddAll.
 func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
-	if u.includesAll {
+	if u.includesAll || u.includesCatalog && catalog.Version == 0 {
 		return nil
 	}
 	var keys [][]byte
@@ -80,6 +82,9 @@ func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
 		keys = append(keys, key)
 	}
 	for _, database := range databases {
+		if u.includesCatalog {
+			keys = append(keys, getCatalogUseKey(database), getCatalogUseKey(0))
+		}
 		for _, name := range searchedNames {
 			keys = append(keys, getSearchKey(qualifiedName{database, name}))
 		}
@@ -124,6 +129,42 @@ func getSearchKey(namespace qualifiedName) []byte {
 
 // getDatabaseUseKey returns the row on which every transaction of database depends. No namespace has an empty name.
 func getDatabaseUseKey(database OID) []byte { return getSearchKey(qualifiedName{database, ""}) }
+
+// getCatalogUseKey returns the row that changes with any object of database, or for 0 with any object outside the databases.
+// No name has the byte 0xFF.
+func getCatalogUseKey(database OID) []byte { return getSearchKey(qualifiedName{database, "\xff"}) }
+
+// findDatabaseOf returns the database that contains the descriptor oid, or 0.
+func (c *Catalog) findDatabaseOf(oid OID) OID {
+	if namespace := c.GetNamespace(oid); namespace != nil {
+		return namespace.Database
+	}
+	if descriptor := c.descriptors[oid]; descriptor != nil {
+		for _, name := range listNames(descriptor) {
+			if namespace := c.GetNamespace(name.parent); namespace != nil {
+				return namespace.Database
+			}
+		}
+	}
+	return 0
+}
+
+// saveCatalogUseRows writes the rows of getCatalogUseKey for the changes of the descriptors changed, and of the regions.
+func (e *Editor) saveCatalogUseRows(txn kv.Txn, changed []OID) error {
+	isChanged := map[OID]bool{}
+	if e.regions.Generation != e.base.regions.Generation {
+		isChanged[0] = true
+	}
+	for _, oid := range changed {
+		isChanged[max(e.findDatabaseOf(oid), e.base.findDatabaseOf(oid))] = true
+	}
+	for database := range isChanged {
+		if err := txn.Put(getCatalogUseKey(database), e.newVersionRow(), kv.AllColumns); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // getInitialUseKey returns the row that stands for the whole initial catalog. The first change writes the rows of
 // all its objects, whichever it affects.
