@@ -69,7 +69,7 @@ On another such machine, with these changes and [those of scheduling](tail-laten
 Two leads remain:
 
 - By the code, a bounded-stale read calls its replica twice. The replica lowers the timestamp, and `checkResponses` moves the snapshot there and repeats the read.
-- Always syncing the log on the kernel's thread would save 4.6% ± 1.3. A goroutine does it while tasks wait, which lowers the p99 in one region. Its effect on latency in five was not measured.
+- Always syncing the log on the kernel's thread would save 4.6% ± 1.3. A goroutine does it while tasks wait, which lowers the p99 in one region. Its effect on latency in five was not measured. [That saving only moves to the kernel](cpu-budget.md#cheaper-syncs).
 
 Fifteen idle nodes used 0.51 cores and 7,400 context switches a second, against 0.59 to 0.61 and about 11,000 before. One node was above the goal of 5%, with 5.4.
 The changes that showed no gain under load were kept for that.
