@@ -163,3 +163,13 @@ func TestCheckThatNeedsAnotherLostRegionIsDeferred(t *testing.T) {
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "violate a constraint: 0")
 	})
 }
+
+func TestS20RecoveryRepairsAnInvertedIndex(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := loseChanges(t, cluster, createUsers+"INSERT INTO users VALUES (1, 'a', 30), (2, 'b', 30)",
+			"CREATE INDEX ON users USING gin ((ARRAY[id, age]))")
+		requireOutput(t, cluster, 1, options, "repaired: 4")
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "repaired: 0")
+		expectTrue(t, connection, "SELECT email = 'b' FROM users WHERE ARRAY[id, age] @> '{2,30}'")
+	})
+}

@@ -46,7 +46,7 @@ func listKeyColumns(index *table.Index) []sharedColumn {
 	columns := make([]sharedColumn, len(index.KeyColumns))
 	for i, column := range index.KeyColumns {
 		columns[i] = (sharedColumn{column.Expression, column.Order})
-		if column.Expression == "" {
+		if column.Ordinal < len(index.Layout.Table.Columns) {
 			columns[i].name = index.Layout.Table.Columns[column.Ordinal].Name
 		}
 	}

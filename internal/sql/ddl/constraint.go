@@ -120,7 +120,7 @@ func sortConstraints(constraints []*pg_query.Constraint) []*pg_query.Constraint 
 
 // addKey adds a PRIMARY KEY or UNIQUE constraint.
 func (b *tableBuilder) addKey(definition *pg_query.Constraint) {
-	checkIndexStorage(definition.Indexspace, definition.Options)
+	checkIndexStorage("btree", definition.Indexspace, definition.Options)
 	index := schema.Index{Name: definition.Conname, Unique: true, NullsNotDistinct: definition.NullsNotDistinct,
 		Include: resolveKeyColumns(b.table, definition.Including, "named in key")}
 	for _, id := range resolveKeyColumns(b.table, definition.Keys, "named in key") {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -18,26 +19,36 @@ const (
 	maxIndexesPerTable = 64
 )
 
-func checkIndexStorage(tablespace string, options []*pg_query.Node) {
+// indexParameters are accepted and ignored, by access method.
+var indexParameters = map[string][]string{
+	"btree": {"fillfactor", "deduplicate_items"}, "gin": {"fastupdate", "gin_pending_list_limit"},
+}
+
+func checkIndexStorage(method, tablespace string, options []*pg_query.Node) {
 	checkTablespace(tablespace)
 	for name := range indexOptions(options) {
-		if name != "fillfactor" && name != "deduplicate_items" {
+		if valid := indexParameters[method]; !slices.Contains(valid, name) {
 			fail(pgerrcode.InvalidParameterValue,
-				`unrecognized parameter "%s"; valid parameters of an index are: fillfactor, deduplicate_items`, name)
+				`unrecognized parameter "%s"; valid parameters of an index are: %s`, name, strings.Join(valid, ", "))
 		}
 	}
 }
 
 func (s *statement) createIndex(create *pg_query.IndexStmt) {
+	index := schema.Index{
+		Name: create.Idxname, Unique: create.Unique, NullsNotDistinct: create.NullsNotDistinct, IsInverted: create.AccessMethod == "gin",
+	}
 	// An ordered index answers every query that a hash index does.
-	rejectIf(create.AccessMethod != "btree" && create.AccessMethod != "hash", `index access method "%s"`,
+	rejectIf(create.AccessMethod != index.GetMethodName() && create.AccessMethod != "hash", `index access method "%s"`,
 		create.AccessMethod)
-	checkIndexStorage(create.TableSpace, create.Options)
+	checkIndexStorage(index.GetMethodName(), create.TableSpace, create.Options)
+	if index.IsInverted {
+		checkInvertedIndex(create)
+	}
 	if create.Concurrent {
 		s.requireImplicit("CREATE INDEX CONCURRENTLY")
 	}
 	b := s.editTable(s.resolveOwnedRelation(create.Relation, schema.TableKind))
-	index := schema.Index{Name: create.Idxname, Unique: create.Unique, NullsNotDistinct: create.NullsNotDistinct}
 	for _, element := range create.IndexParams {
 		index.Columns = append(index.Columns, b.resolveIndexElement(element.GetIndexElem()))
 	}
@@ -51,6 +62,16 @@ func (s *statement) createIndex(create *pg_query.IndexStmt) {
 	}
 	if !s.skipOn(create.IfNotExists, duplicateCodes, func() { b.addIndex(index, "idx") }) {
 		b.finish()
+	}
+}
+
+func checkInvertedIndex(create *pg_query.IndexStmt) {
+	rejectIf(create.Unique, "a unique GIN index")
+	rejectIf(len(create.IndexIncludingParams) > 0, "INCLUDE in a GIN index")
+	for _, parameter := range create.IndexParams {
+		element := parameter.GetIndexElem()
+		rejectIf(element.Ordering != pg_query.SortByDir_SORTBY_DEFAULT ||
+			element.NullsOrdering != pg_query.SortByNulls_SORTBY_NULLS_DEFAULT, "a sort order in a GIN index")
 	}
 }
 
@@ -82,12 +103,20 @@ func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column 
 	return column
 }
 
-func checkOperatorClass(name string, keyType types.Type) {
-	if class := schema.FindOperatorClass(name); class.OID == 0 {
-		fail(pgerrcode.UndefinedObject, `operator class "%s" does not exist for access method "btree"`, name)
-	} else if !class.Accepts(keyType) {
+func checkOperatorClass(index *schema.Index, position int, keyType types.Type) {
+	name, class := index.Columns[position].OperatorClass, index.FindOperatorClass(position, keyType)
+	switch {
+	case name != "" && class.OID == 0:
+		fail(pgerrcode.UndefinedObject, `operator class "%s" does not exist for access method "%s"`, name, index.GetMethodName())
+	case name != "" && !class.Accepts(keyType):
 		fail(pgerrcode.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, keyType.Base())
+	case !keyType.IsOrdered() || !keyType.IsStorable() || index.IsInverted && class.OID == 0:
+		fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "%s"`,
+			keyType.Base(), index.GetMethodName())
 	}
+	// Such a class ignores trailing spaces, and the keys of the index do not.
+	ignoresPadding := class.InputTypeName == "bpchar" && schema.GetDefaultOperatorClass(keyType).InputTypeName != "bpchar"
+	rejectIf(index.Unique && ignoresPadding, "a unique index with operator class %s on type %s", name, keyType.Base())
 }
 
 // listNameParts returns the words that stand for the columns of index in a generated name.
@@ -131,19 +160,7 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 		if part.Expression != "" {
 			part.Type = keyType
 		}
-		if part.OperatorClass != "" {
-			checkOperatorClass(part.OperatorClass, keyType)
-			// Such a class ignores trailing spaces, and the keys of the index do not.
-			if index.Unique && schema.FindOperatorClass(part.OperatorClass).InputTypeName == "bpchar" &&
-				schema.GetDefaultOperatorClass(keyType).InputTypeName != "bpchar" {
-				pgerror.Raise(pgerror.Unsupported("a unique index with operator class %s on type %s", part.OperatorClass,
-					keyType.Base()))
-			}
-		}
-		if !keyType.IsOrdered() || !keyType.IsStorable() {
-			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`,
-				keyType.Base())
-		}
+		checkOperatorClass(index, i, keyType)
 	}
 }
 

@@ -90,7 +90,7 @@ func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema
 
 // copyIndex adds index, a private copy, after translating its columns through ids.
 func (b *tableBuilder) copyIndex(index schema.Index, isPrimary bool, ids map[kv.ColumnID]kv.ColumnID) {
-	copied := schema.Index{Columns: index.Columns, Unique: index.Unique, NullsNotDistinct: index.NullsNotDistinct,
+	copied := schema.Index{Columns: index.Columns, Unique: index.Unique, NullsNotDistinct: index.NullsNotDistinct, IsInverted: index.IsInverted,
 		Predicate: index.Predicate, Comment: index.Comment}
 	for i, part := range index.Columns {
 		copied.Columns[i].Column = ids[part.Column]

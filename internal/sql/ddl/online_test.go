@@ -74,6 +74,7 @@ func TestSchemaChangesUnderWriteLoad(t *testing.T) {
 		for _, change := range []string{
 			"CREATE INDEX ON t (tag) WHERE code % 2 = 0",
 			"CREATE UNIQUE INDEX ON t (code)",
+			"CREATE INDEX ON t USING gin ((ARRAY[code, tag]))",
 			"ALTER TABLE t SET (read_replicas = 2)",
 			"ALTER TABLE t SET (locality = 'regional_by_row', region_column = 'region')",
 			"BEGIN; CREATE INDEX by_balance ON t (balance); COMMIT",

@@ -64,7 +64,13 @@ func checkIndexes(t *testing.T, store kv.Store) {
 				for ordinal := len(descriptor.Columns); ordinal < layout.Width; ordinal++ {
 					row[ordinal] = types.NewInt(-code)
 				}
-				if index.Predicate == "" || code%2 == 0 {
+				if index.IsInverted {
+					row[index.TokenSources[0].Ordinal] = types.NewArray([]types.Value{types.NewInt(code), row[descriptor.FindColumn("tag")]})
+					for _, token := range index.ListTokens(nil, row) {
+						index.SetToken(row, token)
+						expected[string(index.AppendKey(nil, pgerror.Must(layout.GetHome(row)), row))] = row
+					}
+				} else if index.Predicate == "" || code%2 == 0 {
 					expected[string(index.AppendKey(nil, pgerror.Must(layout.GetHome(row)), row))] = row
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/inverted"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -30,6 +31,7 @@ type batch struct {
 	events    *eventQueue
 
 	oldKey, newKey, otherKey []byte
+	oldTokens, newTokens     []inverted.Token
 	value, otherValue        []byte
 
 	// uniqueKeys and uniqueEntries are parallel. The first lockedCount have been read and locked.
@@ -179,6 +181,10 @@ func (b *batch) areIdentical(t types.Type, first, second types.Value) bool {
 }
 
 func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
+	if index.IsInverted {
+		b.writeInvertedIndex(index, change)
+		return nil
+	}
 	hadEntry, hasEntry := index.hasRow(change.oldRow), index.hasRow(change.newRow)
 	changed := change.changed & index.ColumnSet
 	if hadEntry && hasEntry && changed == 0 && len(index.expressions) == 0 {

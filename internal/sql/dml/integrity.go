@@ -143,8 +143,10 @@ func (c *IntegrityChecker) repairStaleEntry(index *indexRule, entry kv.Pair, pri
 		if err != nil {
 			return err
 		}
-		if index.hasRow(row) && bytes.Equal(entry.Key, index.AppendKey(nil, home, row)) {
-			values = append(values, index.EncodeValue(nil, row))
+		for range index.iterateEntries(row) {
+			if bytes.Equal(entry.Key, index.AppendKey(nil, home, row)) {
+				values = append(values, index.EncodeValue(nil, row))
+			}
 		}
 	}
 	if expected := joinEntry(values); expected == nil || !bytes.Equal(expected, joinEntry(splitEntry(entry.Row))) {
@@ -330,15 +332,17 @@ func (c *IntegrityChecker) listExpectedEntries(index *indexRule, primaryPairs []
 			}
 			continue
 		}
-		entry := expectedEntry{primaryKey: pair.Key}
-		entry.Key, entry.Row = index.AppendKey(nil, home, row), index.EncodeValue(nil, row)
-		visitCompetingKeys(index.Index, entry.Key, !index.IsUniqueKey(row), func(key []byte) bool {
-			if kv.GetPartition(key).Home != home {
-				entry.competingKeys = append(entry.competingKeys, bytes.Clone(key))
-			}
-			return true
-		})
-		entries = append(entries, entry)
+		for range index.iterateEntries(row) {
+			entry := expectedEntry{primaryKey: pair.Key}
+			entry.Key, entry.Row = index.AppendKey(nil, home, row), index.EncodeValue(nil, row)
+			visitCompetingKeys(index.Index, entry.Key, !index.IsUniqueKey(row), func(key []byte) bool {
+				if kv.GetPartition(key).Home != home {
+					entry.competingKeys = append(entry.competingKeys, bytes.Clone(key))
+				}
+				return true
+			})
+			entries = append(entries, entry)
+		}
 	}
 	return entries, nil
 }

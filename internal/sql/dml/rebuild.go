@@ -223,7 +223,8 @@ func (b *batch) buildTargetEntries(
 	}
 	entries = memory.entries.Make(len(target.indexes))
 	for i := range target.indexes {
-		if index := &target.indexes[i]; index.hasRow(converted) {
+		index := &target.indexes[i]
+		for range index.iterateEntries(converted) {
 			entry := rebuiltEntry{index: index}
 			b.newKey, b.value = index.AppendKey(b.newKey[:0], home, converted), index.EncodeValue(b.value, converted)
 			if index.IsUniqueKey(converted) {

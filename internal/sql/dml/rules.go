@@ -148,7 +148,7 @@ func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 			return err
 		}
 	}
-	for _, column := range index.KeyColumns {
+	for _, column := range slices.Concat(index.KeyColumns, index.TokenSources) {
 		if column.Expression != "" {
 			value, err := scope.CompileStoredValue(column.Expression, column.Type, index.Name)
 			if err != nil {

@@ -41,6 +41,8 @@ type IndexAccess struct {
 	// HasRange restricts the next key column to the values other than NULL between Lower and Upper.
 	HasRange     bool
 	Lower, Upper Bound
+	// RequiresAllTokens lets the read of an inverted index omit each row that lacks one of the listed tokens.
+	RequiresAllTokens bool
 	// IsPoint means that each prefix is a whole key.
 	IsPoint bool
 	// IsOrdered merges the entries of all homes into key order, or its reverse with IsReverse.

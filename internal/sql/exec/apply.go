@@ -29,7 +29,7 @@ type Apply struct {
 func readsStoragePerRow(node Node) bool {
 	description := node.Describe()
 	switch node := node.(type) {
-	case *Scan, *LookupJoin:
+	case *Scan, *InvertedScan, *LookupJoin:
 		return true
 	case *OptionalJoin:
 		return readsStoragePerRow(node.getPlan())

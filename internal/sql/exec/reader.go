@@ -38,6 +38,8 @@ type indexReader struct {
 	// spanLimit and primaryRowLimit bound the keys of a request once rows have been too large (wide_rows.go).
 	spanLimit, primaryRowLimit int
 	predicates                 readPredicates
+	// requiredTokens has the spans to intersect, if the access RequiresAllTokens.
+	requiredTokens []kv.Span
 
 	cache     rowCache
 	keys      [][]byte
@@ -68,6 +70,9 @@ func (r *indexReader) reset(rowGoal int) {
 func (r *indexReader) addGroups() (groupCount int, err error) {
 	if err := r.build(); err != nil {
 		return 0, err
+	}
+	if r.access.RequiresAllTokens && len(r.spans) > 0 {
+		r.requiredTokens, r.spans = r.spans[:min(len(r.spans), maxRequiredTokens)], r.spans[:1]
 	}
 	index := len(r.scans)
 	r.scans = resizeSlice(r.scans, index+len(r.spans)*len(r.homes))
@@ -241,7 +246,11 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 			}
 		}
 		sharePageRows(scans)
-		err = r.s.Txn.Scan(r.s.Ctx, scans, options)
+		if len(r.requiredTokens) > 1 {
+			err = r.scanIntersection(scans, options)
+		} else {
+			err = r.s.Txn.Scan(r.s.Ctx, scans, options)
+		}
 	case r.access.IsLocalFirst() && !r.usesHomeRule():
 		err = r.getLocalFirst(scans, options)
 	default:

@@ -14,6 +14,7 @@ import (
 const (
 	heapMethodOID        = 2
 	btreeMethodOID       = 403
+	ginMethodOID         = 2742
 	defaultCollationOID  = 100
 	cCollationOID        = 950
 	posixCollationOID    = 951
@@ -96,11 +97,13 @@ func addOperators(s *rowSet) {
 func addAccessMethods(s *rowSet) {
 	s.add("oid", heapMethodOID, "amname", "heap", "amtype", "t")
 	s.add("oid", btreeMethodOID, "amname", "btree", "amtype", "i")
+	s.add("oid", ginMethodOID, "amname", "gin", "amtype", "i")
 }
 
 func addOperatorClasses(s *rowSet) {
-	for _, class := range schema.OperatorClasses {
-		s.add("oid", class.OID, "opcname", class.Name, "opcmethod", btreeMethodOID, "opcdefault", class.IsDefault,
+	for i, class := range slices.Concat(schema.OperatorClasses, schema.InvertedOperatorClasses) {
+		method := chooseValue(i < len(schema.OperatorClasses), btreeMethodOID, ginMethodOID)
+		s.add("oid", class.OID, "opcname", class.Name, "opcmethod", method, "opcdefault", class.IsDefault,
 			"opcnamespace", systemNamespaceOIDs[catalogNamespace], "opcowner", schema.RootRoleOID,
 			"opcfamily", class.Family, "opcintype", builtin.MustLookupType(class.InputTypeName).OID)
 	}

@@ -152,10 +152,10 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 	if attribute > 0 {
 		return elements[attribute-1]
 	}
-	return fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", chooseValue(index.Unique, "UNIQUE ", ""),
+	return fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)", chooseValue(index.Unique, "UNIQUE ", ""),
 		types.QuoteIdentifier(index.Name),
 		chooseValue(isPretty, s.getRelationName(table.OID), qualifyName(s.getNamespaceName(table), table.Name)),
-		strings.Join(elements[:len(index.Columns)], ", ")) +
+		index.GetMethodName(), strings.Join(elements[:len(index.Columns)], ", ")) +
 		formatInclude(table, index) + formatNullsNotDistinct(index) + chooseValue(index.Predicate != "",
 		" WHERE "+s.formatExpression(index.Predicate, isPretty), "")
 }
@@ -175,7 +175,7 @@ func (s snapshot) getIndexColumnProperty(oid schema.OID, attribute int, property
 		})
 	}
 	value, isDefined := properties[strings.ToLower(property)]
-	return chooseValue[any](isDefined, value, types.Null)
+	return chooseValue[any](isDefined, value && !index.IsInverted, types.Null)
 }
 
 var actionKeywords = map[schema.Action]string{

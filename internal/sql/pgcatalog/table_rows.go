@@ -1,7 +1,6 @@
 package pgcatalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -40,7 +39,8 @@ func addClasses(s *rowSet) {
 		}
 		for _, index := range indexes {
 			s.add("oid", index.OID, "relname", index.Name, "relnamespace", table.Namespace, "relowner", table.Owner,
-				"relkind", "i", "relam", btreeMethodOID, "relnatts", len(index.Columns)+len(index.Include))
+				"relkind", "i", "relam", chooseValue(index.IsInverted, ginMethodOID, btreeMethodOID),
+				"relnatts", len(index.Columns)+len(index.Include))
 		}
 	}
 }
@@ -133,8 +133,7 @@ func addIndexes(s *rowSet) {
 			var expressions string
 			attributes := listIndexAttributes(table, index)
 			for i, column := range index.Columns {
-				class := cmp.Or(schema.FindOperatorClass(column.OperatorClass), schema.GetDefaultOperatorClass(attributes[i].Type))
-				classes = append(classes, class.OID)
+				classes = append(classes, index.FindOperatorClass(i, attributes[i].Type).OID)
 				options = append(options, chooseValue(column.Descending, 1, 0)|chooseValue(column.NullsFirst, 2, 0))
 				expressions += chooseValue(expressions != "" && column.Expression != "", ", ", "") + column.Expression
 			}

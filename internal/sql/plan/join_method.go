@@ -184,7 +184,8 @@ func (p *joinPlanner) planParameterizedJoin(left path, r *relation, conditions [
 		return p.planNestedLoop(left, r, conditions)
 	}
 	lookup := p.planLookupJoin(left, r.kind, table, conditions)
-	if slices.ContainsFunc(conditions, isDisjunction) {
+	isSearchable := func(index boundIndex) bool { return len(table.listTokenSearches(&index, conditions)) > 0 }
+	if slices.ContainsFunc(conditions, isDisjunction) || slices.ContainsFunc(table.invertedIndexes, isSearchable) {
 		if union := p.planNestedLoop(left, r, conditions); union.cost < lookup.cost {
 			return union
 		}

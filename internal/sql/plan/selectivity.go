@@ -24,10 +24,11 @@ const (
 	enumDistinctCount        = 5
 
 	// nullSelectivity is high for columns such as deleted_at.
-	nullSelectivity    = 0.5
-	boundSelectivity   = 0.1
-	patternSelectivity = 0.02
-	otherSelectivity   = 0.4
+	nullSelectivity        = 0.5
+	boundSelectivity       = 0.1
+	patternSelectivity     = 0.02
+	containmentSelectivity = 0.005
+	otherSelectivity       = 0.4
 	// minSelectivity is the share of rows that the sample lacks, such as those with the latest times.
 	minSelectivity = 0.0001
 )
@@ -156,7 +157,9 @@ func (e estimator) estimateOther(filter exec.Expr) float64 {
 			return 1 - e.estimateConjunction(exec.SplitConjuncts(condition.Arguments[0]))
 		case "~~", "~~*":
 			return e.estimateLike(condition)
-		case "~", "~*", "@>", "&&":
+		case "@>", "<@", "&&", "?", "?|", "?&", "@?", "@@":
+			return containmentSelectivity
+		case "~", "~*":
 			return patternSelectivity
 		}
 	}

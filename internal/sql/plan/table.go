@@ -23,7 +23,8 @@ type tableSource struct {
 	lock      kv.LockPolicy
 	// recheck is set if the table is the only relation of a SKIP LOCKED query.
 	recheck *exec.Recheck
-	indexes []boundIndex
+	// indexes are the ordered ones. The keys of invertedIndexes are their declared columns.
+	indexes, invertedIndexes []boundIndex
 	// region is the region column, or nil.
 	region   exec.Expr
 	compiler *compiler
@@ -67,7 +68,11 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 	for _, index := range t.layout.Indexes {
 		bound := boundIndex{Index: index}
 		// Past PointColumnCount, most keys of a unique index have no columns.
-		for _, key := range index.KeyColumns[:index.PointColumnCount] {
+		keys, list := index.KeyColumns[:index.PointColumnCount], &t.indexes
+		if index.IsInverted {
+			keys, list = index.TokenSources, &t.invertedIndexes
+		}
+		for _, key := range keys {
 			if key.Expression != "" {
 				bound.keys = append(bound.keys, bindStored(key.Expression, key.Type))
 			} else {
@@ -79,7 +84,7 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 		}
 		// Index entries have the exact text of floats.
 		if (!s.Environment.RoundsFloats || !bound.formatsFloats()) && !relation.IsIncomplete(index.Index) {
-			t.indexes = append(t.indexes, bound)
+			*list = append(*list, bound)
 		}
 	}
 	t.homeRule = scope.bindHomeRule(t)
@@ -170,7 +175,10 @@ func (t *tableSource) planScan(requested request) path {
 		scan.IsUntracked = t.recheck != nil
 	}
 	result.node = t.compiler.addFilters(path{node: scan}, access.residual, requested.rowGoal).node
-	return result
+	if result.isOrdered || result.isSingleRow {
+		return result
+	}
+	return t.planInvertedScans(requested, result)
 }
 
 // getScanPath returns the estimates of an operator that reads a once.

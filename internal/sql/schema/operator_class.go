@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 
 	"regionsql/internal/sql/types"
@@ -33,10 +34,9 @@ var OperatorClasses = []OperatorClass{
 	{10034, 2994, "record_ops", "record", true}, {10002, 423, "bit_ops", "bit", true}, {10043, 2002, "varbit_ops", "varbit", true},
 }
 
-// FindOperatorClass returns the class name. Its OID is 0 if there is none.
-func FindOperatorClass(name string) OperatorClass {
-	if index := slices.IndexFunc(OperatorClasses, func(c OperatorClass) bool { return c.Name == name }); index >= 0 {
-		return OperatorClasses[index]
+func findOperatorClass(classes []OperatorClass, name string) OperatorClass {
+	if index := slices.IndexFunc(classes, func(c OperatorClass) bool { return c.Name == name }); index >= 0 {
+		return classes[index]
 	}
 	return OperatorClass{}
 }
@@ -56,7 +56,7 @@ func GetDefaultOperatorClass(t types.Type) OperatorClass {
 	case name == "varchar":
 		name = "text"
 	}
-	return FindOperatorClass(name + "_ops")
+	return findOperatorClass(OperatorClasses, name+"_ops")
 }
 
 // Accepts reports whether an index column of type t may have the class.
@@ -64,4 +64,30 @@ func (c OperatorClass) Accepts(t types.Type) bool {
 	name := GetDefaultOperatorClass(t).InputTypeName
 	// PostgreSQL has an implicit cast without a conversion between these pairs.
 	return name == c.InputTypeName || name == "text" && c.InputTypeName == "bpchar" || name == "int4" && c.InputTypeName == "oid"
+}
+
+// JSONPathClassName names the only GIN class that is not a default.
+const JSONPathClassName = "jsonb_path_ops"
+
+// InvertedOperatorClasses are the classes of GIN.
+var InvertedOperatorClasses = []OperatorClass{
+	{10064, 2745, "array_ops", "anyarray", true}, {10090, 4036, "jsonb_ops", "jsonb", true},
+	{10091, 4037, JSONPathClassName, "jsonb", false},
+}
+
+// GetMethodName returns the name of the access method of x.
+func (x *Index) GetMethodName() string {
+	if x.IsInverted {
+		return "gin"
+	}
+	return "btree"
+}
+
+// FindOperatorClass returns the class of x.Columns[position], whose type is t. Its OID is 0 if there is none.
+func (x *Index) FindOperatorClass(position int, t types.Type) OperatorClass {
+	classes := OperatorClasses
+	if x.IsInverted {
+		classes = InvertedOperatorClasses
+	}
+	return findOperatorClass(classes, cmp.Or(x.Columns[position].OperatorClass, GetDefaultOperatorClass(t).Name))
 }

@@ -127,6 +127,8 @@ type Index struct {
 	// Unique holds across all regions, whether or not Columns has the region column.
 	Unique           bool `json:",omitempty"`
 	NullsNotDistinct bool `json:",omitempty"`
+	// IsInverted marks a GIN index, which has an entry for each token of a row. See package inverted.
+	IsInverted bool `json:",omitempty"`
 	// Predicate is the WHERE clause of a partial index.
 	Predicate string `json:",omitempty"`
 	// EvaluationVersion is the CurrentEvaluationVersion of the release that evaluated the expressions and Predicate.

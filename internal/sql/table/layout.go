@@ -7,6 +7,7 @@
 //	non-unique  declared columns, rest of the primary key      INCLUDE columns
 //	unique      declared columns; the rest of the primary key  INCLUDE columns, rest of the primary key
 //	            only if a declared column is NULL
+//	inverted    a token of the declared columns, primary key   nothing
 //
 // The region column is only ever stored as the home. A key column whose key encoding loses
 // information is also stored in the value.
@@ -33,7 +34,7 @@ type Layout struct {
 	RegionOrdinal int
 	// Homes lists every home that can hold rows, in increasing order.
 	Homes []kv.RegionID
-	// Width is the length of a row that is followed by the values of all index expressions.
+	// Width is the length of a row that is followed by the values of all index expressions and tokens.
 	Width   int
 	regions []string
 }
@@ -53,6 +54,8 @@ type Index struct {
 	Layout *Layout
 	// KeyColumns orders the entries within one home. It never has the region column.
 	KeyColumns []KeyColumn
+	// TokenSources are the declared columns of an inverted index.
+	TokenSources []KeyColumn
 	// PointColumnCount is the number of leading KeyColumns that are a whole key if none is NULL.
 	PointColumnCount int
 	// SpansHomes means that those columns identify at most one row among all homes, although its
@@ -83,7 +86,12 @@ func NewLayout(table *schema.Table, regions []string) *Layout {
 
 func (l *Layout) newIndex(descriptor *schema.Index) *Index {
 	x := &Index{Index: descriptor, Layout: l}
-	hasRegion := x.addKeyColumns(descriptor.Columns)
+	hasRegion := false
+	if x.IsInverted {
+		x.addTokenColumn()
+	} else {
+		hasRegion = x.addKeyColumns(descriptor.Columns)
+	}
 	x.PointColumnCount = len(x.KeyColumns)
 	suffixHasRegion := x.addKeyColumns(l.Table.PrimaryIndex().Columns)
 	if !x.Unique {

@@ -15,8 +15,8 @@ CREATE TABLE bad (id numeric REFERENCES t);
 --> ERROR 0A000: a foreign key from type numeric to type integer is not supported
 CREATE TABLE bad (name text COLLATE "de_DE");
 --> ERROR 0A000: collation "de_DE" is not supported
-CREATE INDEX ON t USING gin (list);
---> ERROR 0A000: index access method "gin" is not supported
+CREATE INDEX ON t USING gist (list);
+--> ERROR 0A000: index access method "gist" is not supported
 CREATE MATERIALIZED VIEW bad AS SELECT 1;
 --> ERROR 0A000: CREATE MATERIALIZED VIEW is not supported
 CREATE EXTENSION postgis;

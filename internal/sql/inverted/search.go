@@ -1,0 +1,125 @@
+package inverted
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/jsonpath"
+	"regionsql/internal/sql/types"
+)
+
+// Search finds the values for which "value Operator operand" may be true.
+type Search struct {
+	Column
+	Operator string
+}
+
+// IsSupported reports whether an index on a column of type t can answer s.
+func (s Search) IsSupported(t types.Type) bool {
+	if t.IsArray() {
+		return slices.Contains([]string{"@>", "<@", "&&", "="}, s.Operator)
+	}
+	return slices.Contains([]string{"@>", "@?", "@@"}, s.Operator) ||
+		slices.Contains([]string{"?", "?|", "?&"}, s.Operator) && !s.OmitsKeys
+}
+
+// RequiresAllTokens reports whether a match has all results of ListTokens, and not just one.
+func (s Search) RequiresAllTokens() bool {
+	return s.Operator != "<@" && s.Operator != "&&" && s.Operator != "?|"
+}
+
+// ListTokens returns the tokens for an operand other than NULL. They may repeat.
+func (s Search) ListTokens(operand types.Value) (tokens []Token) {
+	switch {
+	case s.Operator == "?":
+		return []Token{s.getKeyToken(operand.Text())}
+	case s.Operator == "?|" || s.Operator == "?&":
+		for _, key := range operand.Array().Elements {
+			if !key.IsNull() {
+				tokens = append(tokens, s.getKeyToken(key.Text()))
+			}
+		}
+		return tokens
+	case s.Operator == "@?" || s.Operator == "@@":
+		return s.listPathTokens(operand.Text())
+	case s.Operator == "=":
+		return s.AppendTokens(nil, operand)
+	case s.Operator == "<@":
+		return s.appendElementTokens([]Token{s.getEmptyArrayToken()}, operand)
+	case operand.Kind() == types.JSONBKind:
+		document := operand.JSON()
+		return appendScalarTokens(nil, s.getRoot(), &document)
+	}
+	return s.appendElementTokens(nil, operand)
+}
+
+func (s Search) listPathTokens(text string) []Token {
+	path, _ := types.ParseJSONPath(text) // The value was validated on input.
+	collector := pathCollector{root: s.getRoot()}
+	if s.Operator == "@@" {
+		collector.addPredicate(path.Root, collector.root)
+	} else {
+		collector.addExpression(path.Root, collector.root)
+	}
+	return collector.tokens
+}
+
+// pathCollector finds the tests "path == literal" that a jsonpath requires. current is always the path of @.
+type pathCollector struct {
+	root   Token
+	tokens []Token
+}
+
+// addExpression adds the tokens without which node has no result. It returns the path of the results, if that is known.
+func (c *pathCollector) addExpression(node *jsonpath.Node, current Token) (path Token, isKnown bool) {
+	if path = current; node.Kind == jsonpath.Document {
+		path = c.root
+	} else if node.Kind != jsonpath.Current {
+		return 0, false
+	}
+	for _, accessor := range node.Accessors {
+		switch accessor.Kind {
+		case jsonpath.Member:
+			path = path.extend(memberKind, accessor.Text)
+		case jsonpath.Filter:
+			c.addPredicate(accessor.Operands[0], path)
+		case jsonpath.Elements, jsonpath.AllElements:
+		default:
+			return 0, false
+		}
+	}
+	return path, true
+}
+
+// addPredicate adds the tokens without which node is not true.
+func (c *pathCollector) addPredicate(node *jsonpath.Node, current Token) {
+	switch {
+	case len(node.Accessors) > 0:
+	case node.Kind == jsonpath.Exists:
+		c.addExpression(node.Operands[0], current)
+	case node.Kind == jsonpath.Connective && node.Text == "&&":
+		c.addPredicate(node.Operands[0], current)
+		c.addPredicate(node.Operands[1], current)
+	case node.Kind == jsonpath.Comparison && node.Text == "==":
+		for i, literal := range node.Operands {
+			if scalarType, isLiteral := getLiteralType(literal); isLiteral {
+				if path, isKnown := c.addExpression(node.Operands[1-i], current); isKnown {
+					c.tokens = append(c.tokens, path.extendByScalar(scalarType, literal.Text))
+				}
+			}
+		}
+	}
+}
+
+func getLiteralType(node *jsonpath.Node) (_ types.JSONType, isLiteral bool) {
+	switch {
+	case len(node.Accessors) > 0:
+		return 0, false
+	case node.Kind == jsonpath.String:
+		return types.JSONString, true
+	case node.Kind == jsonpath.Number:
+		return types.JSONNumber, true
+	case node.Text == "null":
+		return types.JSONNull, node.Kind == jsonpath.Keyword
+	}
+	return types.JSONBoolean, node.Kind == jsonpath.Keyword
+}

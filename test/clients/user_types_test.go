@@ -1,0 +1,30 @@
+//go:build external
+
+package clients
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestDumpAndBinaryCopyKeepUserTypes(t *testing.T) {
+	source, directory := createDatabase(t, clusterURL, "user_types"), t.TempDir()
+	dumpPath, rowsPath := filepath.Join(directory, "dump.sql"), filepath.Join(directory, "rows")
+	source.runPsql("--command", `
+		CREATE DOMAIN amount AS int DEFAULT 1 CHECK (VALUE > 0); CREATE TYPE price AS (net amount, flags bit(2));
+		CREATE TABLE makers (id int, name text);
+		CREATE TABLE items (id amount PRIMARY KEY, prices price[], maker makers, mask varbit, path jsonpath, body jsonb);
+		CREATE INDEX ON items USING gin (body jsonb_path_ops, prices); ALTER TABLE items ENABLE ROW LEVEL SECURITY;
+		INSERT INTO items VALUES (DEFAULT, '{"(5,01)"}', (1, 'a "b"'), '101', '$.a', '{"a": 1}')`)
+	source.runProgram("pg_dump", "--file", dumpPath)
+	source.runPsql("--command", `\copy items TO '`+rowsPath+`' (FORMAT binary)`)
+	const query = `SELECT items.*, relrowsecurity, pg_get_indexdef('items_body_prices_idx'::regclass),
+		(SELECT count(*) FROM pg_constraint WHERE conname = 'amount_check') FROM items, pg_class WHERE relname = 'items'`
+	for _, serverURL := range []string{postgresURL, clusterURL} {
+		target := createDatabase(t, serverURL, "restored_user_types")
+		target.runPsql("--file", dumpPath)
+		requireEqualOutput(t, source.runPsql("--command", query), target.runPsql("--command", query))
+		target.runPsql("--command", "DELETE FROM items", "--command", `\copy items FROM '`+rowsPath+`' (FORMAT binary)`)
+		requireEqualOutput(t, source.runPsql("--command", query), target.runPsql("--command", query))
+	}
+}
