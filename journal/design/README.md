@@ -114,3 +114,6 @@
 | [Compaction, the tail and the size of the data](compaction.md) | Pebble's options on a large store |
 | [Sequences after a recovery of the global group](sequences-after-global-recovery.md) | Why uniqueness conflicts with availability; a limit on `nextval` that the skip covers |
 | [Scans that conflict only with matching rows](scan-predicates.md) | Predicates in validation and locks; a snapshot that follows a long statement |
+| [Domains and composite types](user-types.md) | Their representation and stored format |
+| [Notifications between nodes](notifications.md) | Outboxes in memory; disconnection after a possible loss |
+| [GIN indexes](inverted-indexes.md) | Hashed tokens; intersection without statistics |
