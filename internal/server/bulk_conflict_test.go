@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"regionsql/internal/server/servertest"
 )
 
@@ -31,9 +33,15 @@ func TestS31BulkDeletionConflictsOnlyOnItsOwnRows(t *testing.T) {
 		for _, id := range []string{"2", "23000"} {
 			expectSQLState(t, other, "a deleted cart", "SELECT FROM carts WHERE id = "+id+" FOR UPDATE NOWAIT", "55P03")
 		}
-		servertest.Execute(t, other, "BEGIN; SELECT day FROM carts WHERE id = 23000;"+insertTotal)
+		// At most one of these carts is the first of a chunk.
+		readers := map[string]*pgx.Conn{"23000": other, "23002": cluster.Connect(localNode)}
+		for id, reader := range readers {
+			servertest.Execute(t, reader, "BEGIN; SELECT day FROM carts WHERE id = "+id+";"+insertTotal)
+		}
 		servertest.Execute(t, deleter, "COMMIT")
-		expectSQLState(t, other, "the read of a deleted cart", "COMMIT", "40001")
+		for id, reader := range readers {
+			expectSQLState(t, reader, "the read of cart "+id, "COMMIT", "40001")
+		}
 		if count := servertest.QueryValue[int](t, deleter, "SELECT count(*) FROM items WHERE id % 2 = 0"); count != 0 {
 			t.Errorf("%d items of deleted carts remain", count)
 		}

@@ -31,3 +31,33 @@ Replicas keep 3 s of changes. An older read is compared by value at two pins, an
 | **Move the snapshot once a second while the reads are unchanged** | Chosen. Each move checks one second of changes, 128 rows per hold of the mutex |
 
 After a pause the comparison by value remains. It now checks the new changes once a second as it runs, so that it ends with recent reads.
+
+## Bulk transactions
+
+A retention `DELETE` also locked the spans between its scattered rows, and its commit counted as a change of them all (S31).
+
+| Option | Verdict |
+| --- | --- |
+| Row locks | Hundreds of bytes each, and their release holds the mutex |
+| No locks, and a filter of keys in each validation | Megabytes in every check, and a false positive fails the transaction |
+| **Hashes of the keys at the leader; the chunks themselves at the commit** | Chosen. A collision only causes a wait. Two bulk transactions still queue by their spans |
+
+## Measurements
+
+Single runs on real processes, on a machine that other work shared. The earlier figures are those reported for 0.3.0, and were not repeated.
+The first two cases have three regions of one node.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `INSERT ... SELECT sum` of 300,000 orders: duration; slowest local insert | 4.3 to 5.8 s; 3.7 to 5.3 s | 0.9 s; 0.01 s |
+| The same of 3 million (before: 2.1 million) | 34 s; 34 s | 1.6 and 1.8 s; 0.03 and 0.09 s |
+| Deleting 100,000 of 200,000 carts with cascades, beside 8 writers of the others: errors; slowest write | 16; 3.8 s | 0; 0.11 s, with a new script |
+| Vendure from a cold start: failed checkouts | 7 of 48 | 0 of 200 |
+
+`scan-and-retention` with 500,000 orders at 500 checkouts a second had no failed operation, but its deletion had not ended when the run was stopped,
+about a minute later. Probably each batch of locks waits for the farthest region. The cost for the checkout mix was not measured.
+
+## Not built
+
+A sum without a filter does conflict with each new order, so its third attempt locks for the whole scan. An unordered scan could instead return
+rows that were inserted behind its position at its end, and lock only for the commit.

@@ -10,7 +10,7 @@ const assert = require('node:assert/strict');
 const vendure = require('@vendure/core');
 
 const shopperCount = 8;
-const checkoutsPerPhase = 6;
+const checkoutsPerPhase = 25;
 const phases = ['cold', 'warm-up', 'warm'];
 
 /** Counts the failed statements, by error and statement. It implements TypeORM's Logger. */
