@@ -54,7 +54,9 @@ The first two cases have three regions of one node.
 | Deleting 100,000 of 200,000 carts with cascades, beside 8 writers of the others: errors; slowest write | 16; 3.8 s | 0; 0.11 s, with a new script |
 | Vendure from a cold start: failed checkouts | 7 of 48 | 0 of 200 |
 
-`scan-and-retention` with 500,000 orders at 500 checkouts a second had no failed operation, but its deletion had not ended when the run was stopped,
+`scan-and-retention` ran on 15 nodes and 9 cores, at 500 checkouts a second. With 120,000 orders the sum took 5.2 s and the deletion of 12,963 orders 32 s.
+No operation failed, but 30 of 61 rows missed the latency objective: the p99 of local checkouts in us-east was 42 ms, and their maximum 80 ms. The driver
+reported a shortage of CPU, and there was no run without the statements. With 500,000 orders the mix had no failed operation, but its deletion had not ended when the run was stopped,
 about a minute later. Probably each batch of locks waits for the farthest region. The cost for the checkout mix was not measured.
 
 ## Not built
