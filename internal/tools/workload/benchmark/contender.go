@@ -21,6 +21,9 @@ const (
 	maxConnectionsPerCore     = 32
 	// readConnectionsPerCore sizes PostgreSQL's read pool at the objective. Idle connections cost nothing.
 	readConnectionsPerCore = 6
+	// writeConnectionsPerCore is where the tuning of its write pool starts. Short trials favour a small pool, which
+	// is slow to work off the backlog after a stall.
+	writeConnectionsPerCore = 16
 
 	// A saturation trial offers saturationFactor times the highest known throughput, and counts only if
 	// at most maxCommittedFraction of that commits. The driver drops the excess after saturationPoolTimeout.
@@ -122,7 +125,7 @@ func (c *Contender) runSaturationTrial(ctx context.Context, connectionCount int)
 func (c *Contender) measureAtObjective(ctx context.Context) error {
 	measured, mix := &c.AtObjective, c.mix
 	if c.target.IsPostgreSQL {
-		initialCount := cmp.Or(c.AtSaturation.ConnectionCount, initialConnectionsPerCore*c.coreCount) / 2
+		initialCount := cmp.Or(c.AtSaturation.ConnectionCount, writeConnectionsPerCore*c.coreCount)
 		measured.ConnectionCount = cmp.Or(measured.ConnectionCount, max(c.coreCount, initialCount))
 		mix.ReadConnectionCount = readConnectionsPerCore * c.coreCount
 	}
@@ -131,6 +134,9 @@ func (c *Contender) measureAtObjective(ctx context.Context) error {
 		return err
 	}
 	if best.IsObjectiveMet {
+		if err := c.system.prepareLongTrials(ctx); err != nil {
+			return err
+		}
 		c.mix.Rate = best.OfferedRate
 		mix.Rate, mix.WriteConnectionCount = best.OfferedRate, measured.ConnectionCount
 		best, err = requireCorrectAnswers(shop.ConfirmRate(ctx, c.target, mix))

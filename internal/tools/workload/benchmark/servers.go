@@ -26,6 +26,7 @@ type system interface {
 	getName() string
 	load(context.Context, Config) error
 	resume(context.Context) (*client.Target, error)
+	prepareLongTrials(context.Context) error
 	suspend(context.Context) error
 }
 
@@ -69,6 +70,8 @@ func (s *regionSQLSystem) resume(ctx context.Context) (*client.Target, error) {
 	s.cluster = cluster
 	return client.LoadTarget(cluster.GetDescriptionPath())
 }
+
+func (s *regionSQLSystem) prepareLongTrials(context.Context) error { return nil }
 
 func (s *regionSQLSystem) suspend(context.Context) error { return s.cluster.KillAll() }
 
@@ -134,5 +137,10 @@ func (s *postgresSystem) load(ctx context.Context, config Config) error {
 }
 
 func (s *postgresSystem) resume(context.Context) (*client.Target, error) { return s.target, nil }
+
+// prepareLongTrials recycles the WAL segments that the short trials have used.
+func (s *postgresSystem) prepareLongTrials(ctx context.Context) error {
+	return runMaintenance(ctx, s.server)
+}
 
 func (s *postgresSystem) suspend(ctx context.Context) error { return runMaintenance(ctx, s.server) }
