@@ -89,7 +89,7 @@ func startLoopbackRegion(b *testing.B) (leaders []*latencyMachine) {
 			WitnessDirectory: b.TempDir(), WitnessMarker: new(WitnessMarker),
 			Node: id, Clock: clock, Transport: network, Engine: engine, Logger: slog.New(slog.DiscardHandler),
 			FS: vfs.Default, Directory: b.TempDir(), LogMarker: new(LogMarker), OnStorageError: func(err error) { b.Error(err) },
-			GetQueueDelay: network.GetQueueDelay,
+			GetQueueDelay: network.GetQueueDelay, IsBusy: network.GetScheduler().IsBusy,
 			OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 				machine := &latencyMachine{group: group}
 				if placement.Voters[0] == id {

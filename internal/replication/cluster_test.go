@@ -50,6 +50,7 @@ type testNode struct {
 	marker           LogMarker // survives crash, but not reboot
 	witnessMarker    WitnessMarker
 	usesStopRecords  bool
+	isBusy           atomic.Bool
 	queueDelay       atomic.Int64
 	syncDelay        atomic.Int64 // of the write-ahead log
 	witnessSyncDelay atomic.Int64 // of the witnessed logs, in addition
@@ -145,6 +146,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		WitnessDirectory: "/witness", WitnessMarker: &n.witnessMarker,
 		LogMarker: &n.marker, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
+		IsBusy:        n.isBusy.Load,
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}
 			n.machines.Store(placement.ID, machine)

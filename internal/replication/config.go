@@ -27,6 +27,8 @@ type Config struct {
 	Scheduler *eventloop.Scheduler
 	// GetQueueDelay returns how long messages now wait for a processor, like Scheduler.GetQueueDelay.
 	GetQueueDelay func() time.Duration
+	// IsBusy reports sustained load, like Scheduler.IsBusy.
+	IsBusy func() bool
 
 	// FS and Directory locate the write-ahead log.
 	FS        vfs.FS

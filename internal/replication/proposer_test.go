@@ -80,6 +80,15 @@ func TestBatchIntervalFollowsTheQueueDelay(t *testing.T) {
 	})
 }
 
+func TestBusyNodeProposesOncePerTick(t *testing.T) {
+	runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
+		c.nodes[1].isBusy.Store(true)
+		if cycle := measureWriteCycle(8, pacedSyncDelay/4, write); (cycle - maxBatchInterval).Abs() > maxBatchInterval/20 {
+			t.Errorf("a write took %v, expected about %v", cycle, maxBatchInterval)
+		}
+	})
+}
+
 func TestUrgentCommandDoesNotWaitForTheBatchInterval(t *testing.T) {
 	runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
 		c.nodes[1].queueDelay.Store(int64(time.Second))

@@ -191,7 +191,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
 		WitnessDirectory: n.getPath(witnessDirectory), WitnessMarker: n.WitnessMarker,
 		LogMarker: n.LogMarker, UsesStopRecords: true, MeasureDisk: n.measureReserve,
-		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay,
+		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay, IsBusy: n.Scheduler.IsBusy,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {
 			machine := l.host.AddReplica(record)
 			machine.SetLog(log)

@@ -251,7 +251,7 @@ func (p *peer) recordRoundTrip(roundTrip time.Duration) {
 	p.shortestRoundTrip = min(cmp.Or(p.shortestRoundTrip, roundTrip), roundTrip)
 	// One peer's slow network is no reason to delay the writes to the others.
 	if p.shortestRoundTrip < distantRoundTrip && !p.isSlow.Load() {
-		p.transport.pacer.recordQueueDelay(roundTrip - p.shortestRoundTrip)
+		p.transport.pacer.recordQueueDelay(roundTrip-p.shortestRoundTrip, p.transport.config.Scheduler.HasIdleTime())
 	}
 	p.roundTrip.Store(int64(slices.Min(p.roundTrips[:min(p.roundTripCount, roundTripWindow)])))
 }

@@ -1,0 +1,39 @@
+# Batches on a busy node
+
+## Problem
+
+Batches were 16 queue delays apart. Turns are short, so that stayed well below 5 ms until a node was saturated. Each batch costs three
+syncs and four messages, and a close tick forces another one. A prototype had also suggested aligning the batches of all leaders, and
+that the [write interval](write-pacing.md) starts too early.
+
+## Options
+
+[Rotations](tail-latency.md#method) of 500 ms at 33c7533d, before reads at followers, on an otherwise idle 32-core machine with 50,000 products. Each
+variant had 7 to 10 s of one run. A cell has the CPU ms per checkout, and the percentage of product pages over 5 ms in all regions.
+The variants from the third on include the second.
+
+| Variant | Nine nodes with zones, 1,500/s | Five regions, 3,200/s | Five regions with zones, 2,400/s |
+| --- | --- | --- | --- |
+| Before | 4.60, 2.9 | 3.88, 5.8 | 4.72, 1.3 |
+| A write interval only while a loop is 80% utilized (chosen) | 4.56, 2.5 | 3.87, 6.1 | 4.74, 1.0 |
+| Batches 5 ms apart | 4.32, 1.5 | | |
+| On the node's own ticks of 5 ms, which close timestamps (chosen) | | 3.73, 1.6 | 4.39, 0.5 |
+| On the HLC's multiples of 5 ms | 4.31, 1.6 | 3.75, 2.2 | 4.55, 0.5 |
+| On its multiples of 2.5 ms | 4.47, 1.8 | | |
+| On its multiples of 1.25, 2.5 or 5 ms, by 64 queue delays | 4.44, 2.0 | | |
+| Kernel time slices of 0.3 ms | 4.60, 1.7 | 3.87, 5.5 | 4.76, 0.9 |
+
+We had expected the gain to come from alignment among leaders. It came from the longer interval, so the HLC is not used.
+The condition on the write interval is within the noise here. It is kept so that a jittery network does not pace an idle node.
+
+## When the ticks apply
+
+Writers that wait for their own commits lose throughput to any interval. So the ticks apply only once a loop has been 40% utilized in each
+50 ms of the last second. If the ticks then leave the loop idle, they end for a second. The rotations had them always on, and the 40% was not tuned.
+
+`test/benchmark/insert-rate.sh ./regionsql three-nodes 4 16 64 256` on 4 server cores of a shared machine, one run of 4 s each:
+
+| Inserts a second | 4 clients | 16 | 64 | 256 |
+| --- | --- | --- | --- | --- |
+| Before | 4,189 | 12,916 | 23,469 | 34,354 |
+| After | 3,964 | 12,677 | 22,680 | 28,116 |
