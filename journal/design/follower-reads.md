@@ -71,3 +71,30 @@ a violation without each of ten rules. The model has no moves or membership chan
 | Failover of a regional leader | 74 ms more |
 | Local commits | Wait for the slower follower's sync. With an often-read row they take one more round trip |
 | Failure of a follower | One stall of its groups' writes, of about 0.1 s |
+
+## Results
+
+**Reads take half as long, but these runs show no gain in the rate at the objective.** The checkout misses first, and it is about 2 ms slower.
+
+`test/benchmark/fixed-rate.sh` ran three nodes on 6 cores at 2,200 checkouts a second, for 15 s on 50,000 Zipf products. Two clusters ran at a time on an otherwise idle machine, and shared its disk.
+"Before" is 39d6ae3f, and alternated with the others. [A patch](follower-reads-variants.patch) to 83df09bc selects the variants. Figures are medians in ms, with ranges.
+
+| Variant | Runs | Product page p50 | p99 | Checkout p50 | p99 | CPU per checkout |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zones, before | 9 | 1.9 (1.8 to 3.3) | 5.2 (4.6 to 216) | 14.1 (13.5 to 23.7) | 23.9 (21.1 to 247) | 2.20 (2.12 to 2.52) |
+| Zones, (c) without S27 | 3 | 0.9 (0.9 to 1.0) | 4.7 (4.5 to 5.4) | 15.1 (14.7 to 15.9) | 26.1 (24.4 to 32.1) | 2.21 (2.15 to 2.28) |
+| Zones, (c) | 3 | 0.9 (0.8 to 0.9) | 4.4 (3.6 to 4.6) | 16.4 (15.2 to 16.5) | 30.1 (25.2 to 32.2) | 2.30 (2.16 to 2.33) |
+| Zones, (b) | 3 | 0.8 | 4.0 (3.8 to 4.5) | 21.3 (21.1 to 21.4) | 27.5 (26.9 to 28.7) | 2.13 (2.05 to 2.15) |
+| No zones, before | 3 | 1.1 (1.0 to 1.2) | 3.3 (2.9 to 4.4) | 8.8 (8.3 to 10.0) | 15.9 (14.4 to 19.6) | 2.04 (1.95 to 2.14) |
+| No zones, (c) | 3 | 0.7 (0.7 to 0.8) | 2.4 (2.3 to 2.5) | 9.6 (8.9 to 9.9) | 17.1 (17.1 to 17.9) | 2.02 (1.87 to 2.04) |
+
+- The prototype of (b) has the real waits, but only assumes its clock bound of 2 ms. It returned 109 to 116 stale reads per run. No other variant gave a wrong answer. (a) was not timed.
+- S27 moves latency from product pages to checkouts. It pays only while the product page is the first to miss.
+- Before holds were deferred, two pairs of runs on a shared machine, at 800 and 900 a second on 4 cores, were more favourable. The product page's p99 fell from 5.0 and 6.0 to 2.4 and 3.5 ms,
+  and the checkout's from 29.7 and 35.4 to 27.1 and 30.3.
+- The expected saving of CPU did not appear. The cause is not known. Nine nodes, five regions and sustained rates were not measured.
+
+## Not built
+
+- **Reads in transaction blocks** still go to the leader. The prepare would validate a follower's read. But a block that only reads would get `40001` more often, and a long one needs a pin at its lease.
+- Placement divides only groups whose leader is busy. It does not relieve a follower that serves most of a group's reads.
