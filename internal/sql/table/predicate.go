@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"regionsql/internal/base/codec"
@@ -59,11 +60,25 @@ func (p *comparison) Code(c *codec.Codec) {
 	codec.Bytes(c, &p.constants)
 }
 
+// comparisonEncoder holds the buffers of NewComparison, which runs in each execution of a filtered scan.
+type comparisonEncoder struct {
+	compared comparison
+	encoded  []byte
+}
+
+var comparisonEncoders = sync.Pool{New: func() any { return new(comparisonEncoder) }}
+
 // NewComparison returns a predicate on the column at ordinal, which compares in the order of keys. It is empty if
 // x lacks the column, or if its type has no cheap comparison.
 func (x *Index) NewComparison(ordinal int, outcomes Outcomes, constants []types.Value) kv.Predicate {
 	column := &x.Layout.Table.Columns[ordinal]
-	compared := comparison{outcomes: outcomes, keyPosition: x.findKeyColumn(ordinal), columnType: column.Type.StripDomain()}
+	encoder := comparisonEncoders.Get().(*comparisonEncoder)
+	defer comparisonEncoders.Put(encoder)
+	compared := &encoder.compared
+	*compared = comparison{
+		outcomes: outcomes, keyPosition: x.findKeyColumn(ordinal), columnType: column.Type.StripDomain(),
+		constants: compared.constants[:0],
+	}
 	if column.Type.IsEnum() {
 		compared.columnType = types.Int8
 	}
@@ -81,7 +96,8 @@ func (x *Index) NewComparison(ordinal int, outcomes Outcomes, constants []types.
 			return ""
 		}
 	}
-	return kv.Predicate(codec.Append([]byte(tagComparison), &compared))
+	encoder.encoded = codec.Append(append(encoder.encoded[:0], tagComparison...), compared)
+	return kv.Predicate(encoder.encoded)
 }
 
 func isPredicateType(t types.Type) bool {
