@@ -171,16 +171,25 @@ func (d *deferralState) reviewPrepare(request protocol.Request, response *protoc
 // verifyReplacedConditions checks the deferred conditions of rows that the transaction has replaced since. The commit
 // validates those as reads at the snapshot (includeConditionsInCommit), where no leader has shown them true.
 func (t *transaction) verifyReplacedConditions(ctx context.Context) error {
-	var replaced []conditionRead
+	return t.verifyDeferredConditions(ctx, func(key []byte) bool {
+		final := t.writes.find(key, t.writes.getPosition())
+		return final != nil && final.Kind != protocol.Add
+	})
+}
+
+// verifyDeferredConditions fails the transaction if a deferred condition on a key that isSelected accepts is false at the
+// snapshot. A read of that key would apply the delta to a row that violates its guards or constraints.
+func (t *transaction) verifyDeferredConditions(ctx context.Context, isSelected func(key []byte) bool) error {
+	if len(t.session.deferral.holds) == 0 {
+		return nil
+	}
+	var selected []conditionRead
 	for _, condition := range t.reads.conditions {
-		if !condition.isDeferred {
-			continue
-		}
-		if final := t.writes.find(condition.key, t.writes.getPosition()); final != nil && final.Kind != protocol.Add {
-			replaced = append(replaced, condition)
+		if condition.isDeferred && isSelected(condition.key) {
+			selected = append(selected, condition)
 		}
 	}
-	areTrue, err := t.checkConditions(ctx, replaced, t.snapshot.timestamp)
+	areTrue, err := t.checkConditions(ctx, selected, t.snapshot.timestamp)
 	if err == nil && !areTrue {
 		return t.fail(newSerializationError("concurrent update"))
 	}

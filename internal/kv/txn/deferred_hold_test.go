@@ -78,7 +78,7 @@ func TestS7DeferredConditionIsValidated(t *testing.T) {
 		"kept":                       func(*client) {},
 		"rolled back":                func(buyer *client) { buyer.RollbackTo(0) },
 		"rolled back before a write": func(buyer *client) { buyer.RollbackTo(0); buyer.put(newKey(partitionB, "order"), 1) },
-		"replaced":                   func(buyer *client) { buyer.put(deferredKey, 7) },
+		"replaced":                   func(buyer *client) { buyer.cluster.expectCode(buyer.Delete(deferredKey), "") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeepStock(t, func(c *testCluster) {
@@ -183,5 +183,31 @@ func TestCheckoutMakesFourCallsWhateverItsSize(t *testing.T) {
 			expectEqual(c, "calls afterwards", callCounts[kv.MinPredictorHits], 4)
 			expectEqual(c, "stock", c.read(2, stockKeys[0]), int64(deepStock-len(callCounts)))
 		})
+	}
+}
+
+func TestReadFailsIfTheDeferredConditionOfItsRowIsFalse(t *testing.T) {
+	options := kv.ReadOptions{Columns: valueColumn.Set(), SeeStatementWrites: true}
+	for name, readRow := range map[string]func(*client) error{
+		"get": func(buyer *client) error {
+			return buyer.Get(buyer.cluster.Context(), [][]byte{deferredKey}, options, make([]kv.Row, 1))
+		},
+		"scan": func(buyer *client) error {
+			return buyer.Scan(buyer.cluster.Context(), []kv.Scan{{Span: kv.PrefixSpan(deferredKey)}}, options)
+		},
+	} {
+		for stock, expectedCode := range map[int64]string{0: "40001", 1: ""} {
+			t.Run(fmt.Sprint(name, stock), func(t *testing.T) {
+				runWithDeepStock(t, func(c *testCluster) {
+					c.logs[groupA].setStalled(true, 3)
+					c.begin(1).put(deferredKey, stock).commit()
+					time.Sleep(closeInterval)
+					buyer := c.beginDeferring()
+					expectEqual(c, "result", buyer.reserve(deferredKey, 1), kv.EscrowApplied)
+					c.logs[groupA].setStalled(false, 3)
+					c.expectCode(readRow(buyer), expectedCode)
+				})
+			})
+		}
 	}
 }
