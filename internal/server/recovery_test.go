@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"path"
@@ -26,7 +27,8 @@ func waitUntilVoterAgain(t *testing.T, cluster *servertest.Cluster, id kv.NodeID
 		"SELECT count(*) = 6 FROM regionsql.replicas WHERE role IN ('leader', 'follower') AND voters = '{1,2,3}'")
 }
 
-// flipByte changes the byte in the middle of the written part of each file that matches pattern.
+// flipByte changes the first nonzero byte in the second half of the written part of each file that matches pattern.
+// A zero byte can be the padding of a log frame, which holds no data.
 func flipByte(t *testing.T, disk vfs.FS, pattern string) {
 	directory := path.Join(servertest.DataDirectory, path.Dir(pattern))
 	names, err := disk.List(directory)
@@ -38,6 +40,7 @@ func flipByte(t *testing.T, disk vfs.FS, pattern string) {
 			testutil.RequireNoError(t, err)
 			data, err := io.ReadAll(file)
 			if offset := len(strings.TrimRight(string(data), "\x00")) / 2; err == nil && offset > 0 {
+				offset = len(data) - len(bytes.TrimLeft(data[offset:], "\x00"))
 				_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
 				changedCount++
 			}
