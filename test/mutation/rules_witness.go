@@ -9,6 +9,8 @@ var witnessMutations = []mutation{
 		"log.synced.getProgress()", "log.accepted.getProgress()"},
 	{"replication/witness", "TestFullLogKeepsItsEntriesAndResumesForANewStandby", "replication/witness/store.go", " || log.isFull ||", " ||"},
 	{"replication/witness", "TestFullLogKeepsItsEntriesAndResumesForANewStandby", "replication/witness/store.go", "slices.Max(indexes)", "slices.Min(indexes)"},
+	{"replication/witness", "TestRangeIsReportedOnlyIfItContinuesACheckpoint", "replication/witness/store.go", "r.FirstIndex <= index+1 &&", "r.FirstIndex <= index+2 &&"},
+	{"replication/witness", "TestRangeIsReportedOnlyIfItContinuesACheckpoint", "replication/witness/store.go", " && index <= r.LastIndex {", " {"},
 	{"placement", "TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem", "placement/export_plan.go", "if log.IsFull {", "if false {"},
 	{"recovery", "TestUnreachableReplacedWitnessPreventsTheZeroLossCertificate", "kv/frontier/state.go", "listed.RemovedAt = timestamp", ""},
 	{"recovery", "TestRiseOfTheEnforcedLossesAtTheLossPreventsTheZeroLossCertificate", "kv/frontier/state.go", "next.PolicyChangedAt[region] = timestamp", ""},

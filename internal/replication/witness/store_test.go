@@ -216,6 +216,18 @@ func TestReportedTimestampOutlastsTheEntriesOfItsRange(t *testing.T) {
 	}
 }
 
+func TestRangeIsReportedOnlyIfItContinuesACheckpoint(t *testing.T) {
+	for checkpoint, expected := range map[uint64]hlc.Timestamp{59: 0, 60: 100, 100: 100, 101: 0} {
+		s := openTestStore(t)
+		s.appendEntries(busyGroup, 60, 40)
+		s.SetCheckpoints(busyGroup, 0, checkpoint)
+		<-s.StartSync()
+		if closed := s.GetProgress(busyGroup).Closed; closed != expected {
+			t.Errorf("the entries 61 to 100 are reported through %d after checkpoint %d, expected %d", closed, checkpoint, expected)
+		}
+	}
+}
+
 func FuzzReplay(f *testing.F) {
 	seed := codec.Append([]byte{kindEntries}, &entriesRecord{group: 2, entries: [][]byte{nil, []byte("entry")}})
 	f.Add(codec.Append(append(seed, kindState), &stateRecord{group: 2, ranges: []Range{{1, 2, 3, true}}}))
