@@ -92,15 +92,27 @@ func runWithFastLeaderClock(t *testing.T, test func(*testing.T, *cluster)) {
 	})
 }
 
+// replaceIsolatedLeader isolates node 1, and writes through its successor. The history compares the successor's clock
+// and writes with node 1's reads and closed timestamps.
+func replaceIsolatedLeader(_ *testing.T, c *cluster) {
+	c.isolate(1)
+	c.waitUntil("a successor serves", 2*time.Second, func() bool {
+		leader := c.findLeader(regionalGroup)
+		return leader != nil && leader.node != 1
+	})
+	c.write(regionalGroup, 1, 10)
+}
+
 func TestS3NewLeaderWritesAbovePredecessor(t *testing.T) {
-	runWithFastLeaderClock(t, func(t *testing.T, c *cluster) {
-		c.isolate(1)
-		// The history compares the successor's clock and writes with node 1's reads and closed timestamps.
-		c.waitUntil("a successor serves", 2*time.Second, func() bool {
-			leader := c.findLeader(regionalGroup)
-			return leader != nil && leader.node != 1
-		})
-		c.write(regionalGroup, 1, 10)
+	runWithFastLeaderClock(t, replaceIsolatedLeader)
+}
+
+// With this E a group has no follower leases, so no wait for those (S26) outlasts the clock offset.
+func TestS3FloorOutlastsAFastClockWithoutFollowerLeases(t *testing.T) {
+	runCluster(t, 1, []int{3}, func(t *testing.T, c *cluster) {
+		c.maxOffset, c.nodes[1].skew = maxFollowerLeaseDuration, maxFollowerLeaseDuration-50*time.Millisecond
+		c.createGroup(regionalGroup, threeVoters)
+		replaceIsolatedLeader(t, c)
 	})
 }
 

@@ -29,6 +29,8 @@ var replicationMutations = []mutation{
 	{"replication", "TestS3VoterWithholdsItsVoteAcrossRestart", "replication/election.go", "m.supportUntil = regionalSupportDuration", ""},
 	{"replication", "TestS3NewLeaderWritesAbovePredecessor", "replication/leadership.go",
 		"clock.EstablishFloor()\n\t\tl.awaitEarlierLeases()", "clock.Physical()"},
+	{"replication", "TestS3FloorOutlastsAFastClockWithoutFollowerLeases", "replication/leadership.go",
+		"clock.EstablishFloor()", "clock.Physical()"},
 	{"replication", "TestS24RestartedVotersWriteAboveClosedTimestamp", "replication/recovery.go", "r.ceiling != 0", "false"},
 	{"replication", "TestS24LeaderStopsAtTheCeilingOfAMajority", "replication/ceiling.go", "l.group.isGlobal()", "true"},
 	{"server", "TestS24ReadThatWaitsForRestartedNodesSeesTheirCommits", "kv/txn/snapshot.go",
