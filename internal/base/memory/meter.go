@@ -66,13 +66,6 @@ func Release(byteCount int) {
 	}
 }
 
-// SuggestReservation returns a size for a buffer that also works with less. Such sizes shrink as reservations
-// grow, and total at most a quarter of the memory limit.
-func SuggestReservation() int {
-	const divisor = 4
-	return int(debug.SetMemoryLimit(-1)/divisor-reservedBytes.Load()) / divisor
-}
-
 // Check returns 53200 if the heap is full.
 func Check() error {
 	if !readHeapState().exceedsPercent(0, collectionPercent) {

@@ -117,6 +117,8 @@ func TestS17AssignmentWaitsUntilAGlobalOneIsSettled(t *testing.T) {
 	s.node.GlobalDecided.Timestamp = hlc.MaxTimestamp
 	s.reportCommit(2, 300, 320, true)
 	s.expectReplies(protocol.Blocked)
+	s.reportCommit(2, 300, hlc.Timestamp(200).Add(replicatest.MaxOffset), true)
+	s.expectReplies(protocol.Blocked)
 	s.reportCommit(2, 300, hlc.Timestamp(200).Add(protocol.GetCommitWait(replicatest.MaxOffset)), true)
 	s.expectReplies(protocol.OK)
 }

@@ -236,5 +236,9 @@ func (t *transaction) bufferWrite(added bufferedWrite) error {
 	}
 	t.writes.add(added)
 	t.byteCount += added.getSize()
+	// The budget bounds one transaction, and the node's memory limit all of them.
+	if err := t.writeMeter.Add(added.getSize()); err != nil {
+		return t.fail(err)
+	}
 	return t.enforceMemoryBudget()
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -60,6 +61,35 @@ func TestSpilledWritesMatchTheBufferInMemory(t *testing.T) {
 		}
 		if spilled.spilled.err != nil || spilled.spilled.close() != nil {
 			t.Fatalf("seed %d: the files failed: %v", seed, spilled.spilled.err)
+		}
+	}
+}
+
+func TestSpilledWritesOfOneKeyAreReadWithLinearAllocation(t *testing.T) {
+	engine, err := storage.Open(storage.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	const writeCount, valueBytes = 1000, 500
+	var buffer writeBuffer
+	buffer.spill(engine, 16*valueBytes)
+	defer buffer.spilled.close()
+	write := protocol.Write{Key: kv.AppendIndexPrefix(nil, kv.Partition{Home: 1}, 1, 1), Changed: kv.AllColumns}
+	for number := range int64(writeCount) {
+		write.Value = kv.NewRow(nil).AppendInt(1, number).AppendBytes(2, make([]byte, valueBytes))
+		buffer.add(bufferedWrite{Write: write})
+	}
+	for _, reverse := range []bool{false, true} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		written := slices.Collect(buffer.listInSpan(storage.AllKeys, reverse, buffer.getPosition()))
+		runtime.ReadMemStats(&after)
+		if len(written) != 1 || !slices.Equal(written[0].Value, write.Value) {
+			t.Errorf("reverse %t: got %d entries, expected only the last write", reverse, len(written))
+		}
+		if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > 50*writeCount*valueBytes {
+			t.Errorf("reverse %t: %d bytes were allocated for %d writes of %d", reverse, byteCount, writeCount, valueBytes)
 		}
 	}
 }
