@@ -116,7 +116,7 @@ func newErrorResponse(severity string, e *pgerror.Error) *pgproto3.ErrorResponse
 		Severity: severity, SeverityUnlocalized: severity, Code: e.Code, Position: int32(e.Position),
 		Message: sanitizeText(e.Message), Detail: sanitizeText(e.Detail), Hint: sanitizeText(e.Hint),
 		Where:      sanitizeText(e.Where),
-		SchemaName: e.Schema, TableName: e.Table, ColumnName: e.Column, ConstraintName: e.Constraint,
+		SchemaName: e.Schema, TableName: e.Table, ColumnName: e.Column, ConstraintName: e.Constraint, DataTypeName: e.DataType,
 	}
 }
 

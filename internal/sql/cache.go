@@ -131,8 +131,6 @@ func (c plannedStatements) FindStatement(text string) (*executor.Statement, erro
 	found, err := c.engine.findStatement(text)
 	if err != nil {
 		return nil, err
-	} else if found.utility != nil {
-		return nil, pgerror.Unsupported("a statement other than a query or DML outside a client's session")
 	}
 	return &found.Statement, nil
 }

@@ -112,8 +112,7 @@ func (s *Session) writeNotice(severity string, notice *pgerror.Error) {
 
 // writeNotice sends notice unless client_min_messages suppresses its severity.
 func writeNotice(client Client, values *settings.Values, severity string, notice *pgerror.Error) {
-	level := values.GetText("client_min_messages")
-	if level != "error" && (level != "warning" || severity == "WARNING") {
+	if values.ShowsMessage(severity) {
 		client.WriteNotice(severity, notice)
 	}
 }

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
@@ -32,6 +33,9 @@ func (s *Session) runDeclare(st *step, node *pg_query.DeclareCursorStmt) (comple
 		return completion{}, pgerror.Unsupported("DECLARE SCROLL CURSOR")
 	} else if s.txn.Request.IsSingleStatement && !cursor.isHoldable {
 		return completion{}, sqltxn.NewNoBlockError("DECLARE CURSOR")
+	}
+	if stored, _ := s.txn.Cursors.Find(node.Portalname); stored != nil {
+		return completion{}, pgerror.New(pgerrcode.DuplicateCursor, `cursor "%s" already exists`, node.Portalname)
 	}
 	err := s.openCursor(st, cursor)
 	if err == nil {
@@ -73,6 +77,9 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 }
 
 func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
+	if stored, _ := s.txn.Cursors.Find(node.Portalname); stored != nil && !node.Ismove {
+		return Description{ReturnsRows: true, Columns: stored.Columns}, nil
+	}
 	cursor := s.portals.named[node.Portalname]
 	if cursor == nil || node.Ismove {
 		return Description{}, nil
@@ -81,6 +88,9 @@ func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
 }
 
 func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completion, err error) {
+	if stored, _ := s.txn.Cursors.Find(node.Portalname); stored != nil {
+		return s.fetchStoredRows(st, node, stored)
+	}
 	cursor, err := s.portals.find(node.Portalname)
 	switch {
 	case err != nil:
@@ -120,7 +130,10 @@ func skipRows(r *result, count int64) (completion, error) {
 
 func (s *Session) runClose(st *step, node *pg_query.ClosePortalStmt) (completion, error) {
 	s.txn.Request.IsIrreversible = true
-	if node.Portalname == "" {
+	stored, _ := s.txn.Cursors.Find(node.Portalname)
+	if s.txn.Cursors.Close(node.Portalname); stored != nil {
+		return newCompletion("CLOSE CURSOR"), nil
+	} else if node.Portalname == "" {
 		s.portals.closeMatching(func(p *portal) bool { return p != st.portal })
 		return newCompletion("CLOSE CURSOR ALL"), nil
 	}

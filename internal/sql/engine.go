@@ -30,6 +30,7 @@ import (
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/forward"
 	"regionsql/internal/sql/notify"
+	"regionsql/internal/sql/routine"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
@@ -118,7 +119,7 @@ func NewEngine(config Config) *Engine {
 	e.configureNode()
 	e.schemaChanges = ddl.NewManager(ddl.Config{
 		Store: config.Store, Catalogs: &e.node.Catalogs, Logger: config.Logger, Jobs: config.Jobs, Sessions: jobSessions{e},
-		GetGlobalFenceTime: config.GetGlobalFenceTime,
+		Routines: e.node.Routines, GetGlobalFenceTime: config.GetGlobalFenceTime,
 	})
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,
@@ -153,6 +154,7 @@ func (e *Engine) configureNode() {
 	n.Commits, n.Rollbacks, n.Retries, n.Plans = e.metrics.commits, e.metrics.rollbacks, e.metrics.retries, e.metrics.plans
 	n.Logger, n.Version, n.Cluster, n.Admission = config.Logger, config.Version, config.Cluster, e.admission
 	n.Statements, n.TableStatistics = plannedStatements{e}, tablestats.NewCollector(config.Store, config.Logger)
+	n.Routines = routine.Linker{}
 	n.Options = executor.Options{
 		CreateTemporaryFile: config.CreateTemporaryFile, GetTableStatistics: config.GetTableStatistics,
 		ListRowTriggers: config.ListRowTriggers,

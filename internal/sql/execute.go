@@ -108,6 +108,7 @@ func (s *Session) beginAttempts(st *step) {
 
 // attemptStep runs st once.
 func (s *Session) attemptStep(st *step) error {
+	s.notices = nil
 	if st.readSchema != nil {
 		if err := s.txn.Sequences.CheckAssignmentsRepeated(); err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 
 // beginStatement starts a utility statement that uses data, and reads the schema.
 func (s *Session) beginStatement(start sqltxn.StatementStart) error {
-	if start.MayWrite && s.mustStartPortalsBeforeWrite() {
+	if start.MayWrite && s.execution.Depth == 0 && s.mustStartPortalsBeforeWrite() {
 		if err := s.startBoundPortals(); err != nil {
 			return err
 		}

@@ -304,7 +304,7 @@ func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 
 // getTagCount returns the count in the command tag of a statement with rowCount rows.
 func getTagCount(command string, rowCount int64) int64 {
-	if command == "SHOW" || command == "EXPLAIN" {
+	if command == "SHOW" || command == "EXPLAIN" || command == "CALL" || command == "DO" {
 		return NoRowCount
 	}
 	return rowCount

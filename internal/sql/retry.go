@@ -25,6 +25,7 @@ func (s *Session) retrySteps(err error) error {
 		}
 		if err != nil {
 			if redescriptionCount++; !isRedescribable || redescriptionCount == sqltxn.MaxReplays || !s.tryRedescribe(st, err) {
+				s.restoreNotices(st)
 				s.undoSkippedStatementChanges()
 				break
 			}

@@ -67,6 +67,7 @@ type Session struct {
 	literalValues   []types.Value
 	currentStep     step
 	output          rowOutput
+	notices         []routineNotice
 }
 
 // connection implements executor.Connection.

@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
 )
@@ -58,11 +59,10 @@ func (st *statement) needsOwnTransaction() bool {
 func findUtility(node *pg_query.Node) *utility {
 	if ddl.GetTag(node) != "" {
 		return newUtility(node, (*Session).runSchemaChange)
+	} else if executor.IsPlanned(node) {
+		return nil
 	}
 	switch n := node.Node.(type) {
-	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
-		*pg_query.Node_ExplainStmt:
-		return nil
 	case *pg_query.Node_TransactionStmt:
 		return newUtility(n.TransactionStmt, (*Session).runTransactionStatement)
 	case *pg_query.Node_VariableSetStmt:
@@ -120,7 +120,7 @@ var statementNames = map[string]string{
 	"create_trig": "CREATE TRIGGER", "create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
 	"alter_tsconfiguration": "ALTER TEXT SEARCH CONFIGURATION", "alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
 	"define":           "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
-	"refresh_mat_view": "REFRESH MATERIALIZED VIEW", "create_function": "CREATE FUNCTION or PROCEDURE",
+	"refresh_mat_view": "REFRESH MATERIALIZED VIEW",
 }
 
 func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, error) {
@@ -142,8 +142,10 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 			return completion{}, err
 		}
 	}
-	change, err := s.txn.Schema.ExecuteChange(s.engine.schemaChanges, &ddl.Request{
-		Context: s.execution, Environment: s.executor.NewEnvironment(st.prepared.statement.Source), Statement: node,
+	environment := s.executor.NewEnvironment(st.prepared.statement.Source)
+	environment.Variables = st.prepared.statement.Variables
+	change, err := s.executeChange(&ddl.Request{
+		Context: s.execution, Environment: environment, Statement: node, SkipsBodyChecks: s.settings.GetText("check_function_bodies") == "off",
 		IsImplicit: s.txn.Request.IsSingleStatement, RunQuery: s.executor.RunInnerQuery, DescribeSession: s.describeSession,
 		CheckSetting: func(name, value string) error {
 			return s.settings.CheckStored(s.getAuthority(), name, value)
@@ -166,6 +168,25 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 		s.writeNotice(severity, notice)
 	}
 	return completion{command: change.Tag, rowCount: NoRowCount, unfinished: change.Unfinished}, nil
+}
+
+func (s *Session) executeChange(request *ddl.Request) (change *ddl.Result, err error) {
+	if ddl.IsTemporaryRoutineStatement(request.Statement) {
+		routines, change, err := s.engine.schemaChanges.EditTemporaryRoutines(request)
+		if err == nil {
+			s.settings.SetTemporaryRoutines(routines)
+		}
+		return change, err
+	}
+	if change, err = s.txn.Schema.ExecuteChange(s.engine.schemaChanges, request); err != nil || s.execution.Depth == 0 {
+		return change, err
+	}
+	if request.Statement.GetGrantStmt() == nil && request.Statement.GetCommentStmt() == nil {
+		if err := s.executor.CheckRelationsUnused(change.Tag, change.ChangedRelations); err != nil {
+			return nil, err
+		}
+	}
+	return change, s.txn.Schema.Reload()
 }
 
 func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, error) {

@@ -29,8 +29,11 @@ type Error struct {
 	Table      string
 	Column     string
 	Constraint string
+	DataType   string
 	// Position is the 1-based character offset in the statement, or 0.
 	Position int
+	// IsRaised is set if a routine has chosen Code, which then says nothing about the transaction.
+	IsRaised bool
 }
 
 // New returns an error with the SQLSTATE code and a formatted message.
@@ -58,6 +61,6 @@ func GetCode(err error) string {
 
 // IsRetryable reports whether err is a conflict or a deadlock, after which nothing was committed.
 func IsRetryable(err error) bool {
-	code := GetCode(err)
-	return code == pgerrcode.SerializationFailure || code == pgerrcode.DeadlockDetected
+	e, ok := errors.AsType[*Error](err)
+	return ok && !e.IsRaised && (e.Code == pgerrcode.SerializationFailure || e.Code == pgerrcode.DeadlockDetected)
 }

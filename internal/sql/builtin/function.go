@@ -47,6 +47,8 @@ type Function struct {
 	Result     types.Type
 	Volatility Volatility
 	Effects    Effects
+	// IsRoutine marks a function that a user has defined. It has one column, which may be a record.
+	IsRoutine bool
 	// CalledOnNull is false for a strict function. If an argument of a strict function is NULL, the
 	// caller skips the call: the result is NULL, an empty set, or a row that the aggregate ignores.
 	CalledOnNull bool

@@ -64,6 +64,7 @@ func (s *statement) editCatalog() {
 	var edit func()
 	s.result.Tag, edit = dispatchStatement(s, s.Statement)
 	edit()
+	s.dropRoutineDependents()
 	s.propagateTypeChanges()
 	s.checkNoChangeInProgress()
 }

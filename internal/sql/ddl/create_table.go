@@ -76,6 +76,7 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 		}
 		pgerror.Raise(s.editor.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege)))
 	}
+	pgerror.Raise(s.editor.CheckExecutable(s.user, query.Routines))
 	s.runQuery = func() { pgerror.Raise(s.UseQueryTables(query)) }
 	created := s.startRelation(into.Rel, schema.TableKind, create.IfNotExists)
 	if created == nil {

@@ -92,6 +92,9 @@ func (s *statement) dropDatabase(drop *pg_query.DropdbStmt) {
 	for _, relation := range s.editor.ListTables(database.OID) {
 		s.editor.Remove(relation.OID)
 	}
+	for _, routine := range s.editor.ListRoutines(database.OID) {
+		s.editor.Remove(routine.OID)
+	}
 	for _, userType := range s.editor.ListUserTypes(database.OID) {
 		s.editor.Remove(userType.OID)
 	}

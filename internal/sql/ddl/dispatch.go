@@ -29,6 +29,9 @@ func getGrantTag(isGrant bool) string {
 
 // dispatchStatement returns the tag of node and the function that makes its edits in s.
 func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func()) {
+	if tag, edit = dispatchRoutineStatement(s, node); tag != "" {
+		return tag, edit
+	}
 	switch n := node.Node.(type) {
 	case *pg_query.Node_CreateStmt:
 		return "CREATE TABLE", func() { s.createTable(n.CreateStmt) }

@@ -187,6 +187,10 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 		}
 	}
 	inner.dropRelations(relations...)
+	for _, routine := range d.listRoutines(namespace.GetObject().OID) {
+		inner.requireCascade(d.describeRoutine(routine))
+		d.editor.Remove(routine.OID)
+	}
 	userTypes := d.listUserTypes(namespace.GetObject().OID)
 	for _, userType := range userTypes {
 		inner.requireCascade(describeObject(userType))

@@ -32,6 +32,8 @@ func (s *statement) listGrantTargets(grant *pg_query.GrantStmt) (targets []schem
 		switch {
 		case isTypeKind(grant.Objtype):
 			targets = append(targets, s.resolveStandaloneType(object.GetList().Items, grant.Objtype))
+		case isRoutineKind(grant.Objtype):
+			targets = append(targets, s.listGrantedRoutines(grant, object)...)
 		case !isRelation:
 			targets = append(targets, s.resolveContainer(grant.Objtype, formatArgument(object)))
 		case grant.Targtype == pg_query.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
@@ -203,8 +205,12 @@ func (s *statement) applyGrant(
 
 func (s *statement) alterDefaultPrivileges(alter *pg_query.AlterDefaultPrivilegesStmt) {
 	kind, ok := relationKinds[alter.Action.Objtype]
+	var example schema.Descriptor = &schema.Table{Kind: kind}
+	if isRoutineKind(alter.Action.Objtype) {
+		kind, ok, example = schema.RoutineGrantKind, true, &schema.Routine{}
+	}
 	rejectIf(!ok, "ALTER DEFAULT PRIVILEGES for object type %s", getKeyword(alter.Action.Objtype))
-	privileges, options := resolvePrivileges(alter.Action, &schema.Table{Kind: kind}), indexOptions(alter.Options)
+	privileges, options := resolvePrivileges(alter.Action, example), indexOptions(alter.Options)
 	creators, namespaces := []schema.OID{s.user}, []schema.OID{0}
 	for i, role := range options["roles"].GetList().GetItems() {
 		creators = append(creators[:i], s.requireMembership(s.resolveRole(role.GetRoleSpec())).OID)
@@ -222,7 +228,7 @@ func (s *statement) alterDefaultPrivileges(alter *pg_query.AlterDefaultPrivilege
 			}
 		}
 	})
-	s.removeDefaultGrants(func(rule *schema.DefaultGrant) bool { return len(rule.Grants) == 0 })
+	s.removeDefaultGrants((*schema.DefaultGrant).IsRedundant)
 }
 
 // getDefaultGrant returns the rule of database that has the key of empty, after adding empty if there is none.
@@ -232,6 +238,7 @@ func getDefaultGrant(database *schema.Database, empty schema.DefaultGrant) *sche
 			return &database.DefaultGrants[i]
 		}
 	}
+	empty.Grants = empty.ListImpliedGrants()
 	database.DefaultGrants = append(database.DefaultGrants, empty)
 	return &database.DefaultGrants[len(database.DefaultGrants)-1]
 }
@@ -250,16 +257,19 @@ func (s *statement) removeDefaultGrants(edit func(*schema.DefaultGrant) bool) {
 }
 
 func (s *statement) applyDefaultGrants(created *schema.Table) {
+	s.applyDefaultGrantsTo(&created.Object, created.Namespace, getGrantKind(created))
+}
+
+func (s *statement) applyDefaultGrantsTo(created *schema.Object, namespace schema.OID, kind schema.Kind) {
 	for _, rule := range s.getDatabase().DefaultGrants {
-		if rule.Creator != created.Owner || rule.Kind != getGrantKind(created) ||
-			rule.Namespace != 0 && rule.Namespace != created.Namespace {
+		if rule.Creator != created.Owner || rule.Kind != kind || rule.Namespace != 0 && rule.Namespace != namespace {
 			continue
 		}
 		for _, grant := range rule.Grants {
 			created.Grants = mergeGrant(created.Grants, grant)
 		}
 	}
-	foldOwnerGrants(&created.Object)
+	foldOwnerGrants(created)
 }
 
 func mergeGrant(grants []schema.Grant, added schema.Grant) []schema.Grant {

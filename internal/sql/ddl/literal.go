@@ -25,6 +25,7 @@ var nonDefaultEnv = types.Env{
 // It also calls onRelationLiteral for each literal of type regclass or regclass[].
 func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String, types.Type)) *plan.Environment {
 	environment := *s.Environment
+	environment.OnRoutineUse = bindRoutineCall
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
 		if holdsRelations(t) {
 			onRelationLiteral(literal, t)

@@ -35,6 +35,7 @@ type Config struct {
 	Logger   *slog.Logger
 	Jobs     *jobs.Registry
 	Sessions Sessions
+	Routines plan.RoutineLinker
 	// GetGlobalFenceTime, unless nil, identifies the last recovery of the global group.
 	GetGlobalFenceTime func() hlc.Timestamp
 }
@@ -87,6 +88,8 @@ type Request struct {
 	// Pending, unless nil, receives the change, which is then not saved.
 	Pending     *Pending
 	LockTimeout time.Duration
+	// SkipsBodyChecks stands for check_function_bodies = off.
+	SkipsBodyChecks bool
 	// CheckSetting validates the value of ALTER ROLE or ALTER DATABASE ... SET.
 	CheckSetting func(name, value string) error
 	// CheckSettingReset returns 42501 if the user may not remove the stored setting name.

@@ -29,6 +29,8 @@ func (s *statement) changeOwner(descriptor schema.Descriptor, owner *schema.Role
 		switch d := descriptor.(type) {
 		case *schema.Table:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
+		case *schema.Routine:
+			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
 		case *schema.UserType:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
 		case *schema.Namespace:
@@ -83,6 +85,8 @@ func (s *statement) listLocalObjects() []schema.Descriptor {
 			return false
 		case *schema.Namespace:
 			return d.Database != database
+		case *schema.Routine:
+			return s.editor.GetNamespace(d.Namespace).Database != database
 		case *schema.UserType:
 			return s.editor.GetNamespace(d.Namespace).Database != database
 		case *schema.Table:
@@ -128,6 +132,11 @@ func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	d.dropRelations(slices.DeleteFunc(s.editor.ListTables(database),
 		func(t *schema.Table) bool { return !slices.Contains(roles, t.Owner) })...)
 	dropTypes(d, ownedTypes)
+	for _, routine := range s.editor.ListRoutines(database) {
+		if slices.Contains(roles, routine.Owner) {
+			s.editor.Remove(routine.OID)
+		}
+	}
 	for _, namespace := range s.editor.ListNamespaces(database) {
 		if slices.Contains(roles, namespace.Owner) {
 			d.dropNamespace(namespace)
@@ -144,6 +153,6 @@ func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	}
 	s.removeDefaultGrants(func(rule *schema.DefaultGrant) bool {
 		rule.Grants = slices.DeleteFunc(rule.Grants, isGrantee)
-		return len(rule.Grants) == 0 || slices.Contains(roles, rule.Creator)
+		return rule.IsRedundant() || slices.Contains(roles, rule.Creator)
 	})
 }

@@ -191,6 +191,7 @@ func (m *Manager) newRootContext(
 	database := catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
 	environment := &plan.Environment{
 		Catalog: catalog, Database: database.Name, User: schema.RootRoleOID, Regions: m.getRegions(catalog),
+		Routines: m.config.Routines,
 	}
 	execution := *session
 	execution.Ctx, execution.Txn = ctx, txn

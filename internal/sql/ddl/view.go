@@ -96,17 +96,19 @@ func (s *statement) checkReplacedColumns(old, view *schema.Table) {
 	}
 }
 
+type statementWithCommonTables interface{ GetWithClause() *pg_query.WithClause }
+
 // visitRelationNames calls visit for each RangeVar node in a FROM clause that names no WITH query.
 // visit may replace the node's content.
 func visitRelationNames(root proto.Message, commonTables []string, visit func(*pg_query.Node)) {
-	if query, ok := root.(*pg_query.SelectStmt); ok && query.WithClause != nil {
+	if query, ok := root.(statementWithCommonTables); ok && query.GetWithClause() != nil {
 		outerCount := len(commonTables)
-		for _, node := range query.WithClause.Ctes {
+		for _, node := range query.GetWithClause().Ctes {
 			commonTables = append(slices.Clip(commonTables), node.GetCommonTableExpr().Ctename)
 		}
-		for i, node := range query.WithClause.Ctes {
+		for i, node := range query.GetWithClause().Ctes {
 			visible := commonTables[:outerCount+i]
-			if query.WithClause.Recursive {
+			if query.GetWithClause().Recursive {
 				visible = commonTables
 			}
 			visitRelationNames(node, visible, visit)
@@ -116,15 +118,15 @@ func visitRelationNames(root proto.Message, commonTables []string, visit func(*p
 		switch m := message.(type) {
 		case *pg_query.WithClause, *pg_query.LockingClause:
 			return false
-		case *pg_query.SelectStmt:
-			visitRelationNames(m, commonTables, visit)
-			return false
 		case *pg_query.Node:
 			name := m.GetRangeVar()
 			if name != nil && (name.Schemaname != "" || !slices.Contains(commonTables, name.Relname)) {
 				visit(m)
 				return false
 			}
+		case statementWithCommonTables:
+			visitRelationNames(message, commonTables, visit)
+			return false
 		}
 		return true
 	})

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -88,6 +89,11 @@ func (q *eventQueue) FlushForNestedStatement() error {
 		}
 	}
 	return nil
+}
+
+// WritesTable implements exec.WriteBuffer.
+func (q *eventQueue) WritesTable(oid schema.OID) bool {
+	return slices.ContainsFunc(q.group.writers, func(w *writer) bool { return w.table.OID == oid })
 }
 
 // checkRowUnchanged fails if a nested statement has changed oldRow since it was read. Writing it would undo that

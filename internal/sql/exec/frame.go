@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -12,6 +14,8 @@ import (
 type Frame struct {
 	// Depth is the number of statements within which this one runs.
 	Depth int
+	// Statement is nil unless a plan has started.
+	Statement *Statement
 	// ReadView is the active view of Txn while a suspended execution continues, and else nil.
 	ReadView kv.ReadView
 	// ViewCatalog accompanies ReadView. It is the catalog that virtual tables show.
@@ -43,6 +47,14 @@ type RemoteReadObserver interface {
 type WriteBuffer interface {
 	// FlushForNestedStatement passes the writes to the transaction, whose rows another statement may then change.
 	FlushForNestedStatement() error
+	// WritesTable reports whether the statement, or one of its referential actions, can write the table oid.
+	WritesTable(oid schema.OID) bool
+}
+
+// UsesRelation reports whether the statement of f depends on the descriptor of the relation oid.
+func (f *Frame) UsesRelation(oid schema.OID) bool {
+	return f.Writes != nil && f.Writes.WritesTable(oid) ||
+		f.Statement != nil && slices.ContainsFunc(f.Statement.Accesses, func(a Access) bool { return a.Table.OID == oid })
 }
 
 // FlushWrites precedes a nested statement that can write, or that sees the writes so far.

@@ -37,13 +37,17 @@ type Statement struct {
 	ParameterTypes []types.Type
 	Columns        []Column
 	ReturnsRows    bool
-	// Command is SELECT, INSERT, UPDATE, DELETE or EXPLAIN.
+	// Command is SELECT, INSERT, UPDATE, DELETE, EXPLAIN, CALL or DO.
 	Command string
 	// Writes is set if the statement changes or locks rows.
 	Writes bool
 	// HasLockingClause is set if the statement has FOR UPDATE, FOR SHARE or a variant.
 	HasLockingClause bool
 	Accesses         []Access
+	// Routines are the user-defined functions and procedures that the statement calls.
+	Routines []*schema.Routine
+	// OutputArguments is parallel to the Columns of a CALL. It has the argument of each, or nil if that is no parameter.
+	OutputArguments []*Parameter
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
 	// HasVolatileCalls is set if it calls a volatile function. CallEffects is the union of their effects.
@@ -137,6 +141,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	s, steps := c.state, c.statement.Mutations
 	s.Context, s.Parameters = context, append(s.Parameters[:0], parameters...)
 	s.execution++
+	context.Statement = c.statement
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls() || c.statement.HasLockingClause)

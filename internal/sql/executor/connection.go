@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
 )
@@ -13,7 +15,7 @@ import (
 var ConnectionSettingNames = []string{"in_hot_standby", "last_read_timestamp", "max_connections"}
 
 // Connection is the state that only a client's own session has, because it outlasts the client's transactions.
-// Except for GetConnectionSetting, its methods are those of builtin.Session.
+// Its methods without a comment are those of builtin.Session.
 type Connection interface {
 	sqltxn.Client
 	// GetConnectionSetting returns the value of one of ConnectionSettingNames.
@@ -23,6 +25,12 @@ type Connection interface {
 	AcquireAdvisoryLock(ctx context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error)
 	ReleaseAdvisoryLock(ctx context.Context, lock builtin.AdvisoryLock) (bool, error)
 	ReleaseAdvisoryLocks(ctx context.Context) error
+	// WriteRoutineNotice sends notice to the client, unless a retry retracts it first.
+	WriteRoutineNotice(severity string, notice *pgerror.Error) error
+	// RunUtility runs a nested statement that has no plan.
+	RunUtility(statement *Statement, variables plan.Variables) (UtilityResult, error)
+	// EndTransaction commits or rolls back in the middle of a request.
+	EndTransaction(commits bool) error
 }
 
 // NewAbsentConnection returns the Connection of an executor without a client, whose transactions are single
@@ -65,4 +73,11 @@ func (c absentConnection) AcquireAdvisoryLock(context.Context, builtin.AdvisoryL
 
 func (c absentConnection) ReleaseAdvisoryLock(context.Context, builtin.AdvisoryLock) (bool, error) {
 	return false, c.err
+}
+
+func (c absentConnection) WriteRoutineNotice(string, *pgerror.Error) error { return c.err }
+func (c absentConnection) EndTransaction(bool) error                       { return c.err }
+
+func (c absentConnection) RunUtility(*Statement, plan.Variables) (UtilityResult, error) {
+	return UtilityResult{}, c.err
 }

@@ -64,7 +64,7 @@ func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
 	if compiled.CallEffects.HasAny(builtin.Notifies) { // The gateway's commit keeps the session's notifications in order.
 		effects &^= IsForwardable | IsSingleUpdate
 	}
-	effects.addIf(RetainsNoRows, isPureQuery)
+	effects.addIf(RetainsNoRows, isPureQuery && len(compiled.Routines) == 0)
 	effects.addIf(OnlyUsesAdvisoryLocks, hasOnlyLockCalls(st.Node))
 	return effects
 }

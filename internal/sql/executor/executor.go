@@ -20,6 +20,7 @@ import (
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/settings"
@@ -35,6 +36,7 @@ type Node struct {
 	Version         string
 	Cluster         any
 	Statements      StatementCache
+	Routines        plan.RoutineLinker
 	TableStatistics *tablestats.Collector
 	Admission       *admission.Controller
 	// ActiveCount is the number of executors that are running a request.
@@ -55,7 +57,7 @@ type Options struct {
 
 // StatementCache shares parsed statements, and so their plans, between executors.
 type StatementCache interface {
-	// FindStatement returns the query or DML statement text, which it does not retain.
+	// FindStatement returns the statement text, which it does not retain.
 	FindStatement(text string) (*Statement, error)
 	// ChargePlan accounts for a further plan of statement.
 	ChargePlan(statement *Statement, byteCount int)
@@ -69,11 +71,15 @@ type Executor struct {
 	Txn      *sqltxn.Transaction
 	// OriginRegion, unless empty, is the region of the gateway on whose behalf another node runs the statements.
 	OriginRegion string
+	Call         Call
 
 	node       *Node
 	connection Connection
 	// nestedPlanBytes is the sum over the running nested statements.
 	nestedPlanBytes int
+	// outerFrames are those of the statements that enclose the running one.
+	outerFrames []exec.Frame
+	stepCount   uint
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.
@@ -99,7 +105,7 @@ func FromContext(c *builtin.Context) *Executor {
 	return nil
 }
 
-// FindStatement returns the query or DML statement text from the node's cache.
+// FindStatement returns the statement text from the node's cache.
 func (x *Executor) FindStatement(text string) (*Statement, error) {
 	return x.node.Statements.FindStatement(text)
 }

@@ -3,6 +3,8 @@ package executor
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -38,16 +40,31 @@ func (x *Executor) RunNested(
 	plan, err := x.FindPlan(Query{Statement: st}, parameterTypes)
 	if err != nil {
 		return result, err
-	} else if volatility != builtin.Volatile && plan.Effects.Has(MayWrite) {
-		return result, pgerror.Unsupported("%s that can write in a non-volatile function", plan.Command)
 	}
-	err = x.runInNewFrame(volatility, plan.Statement, func() error {
+	return x.RunNestedPlan(volatility, plan, parameters, sink)
+}
+
+// RunNestedPlan is RunNested for a result of FindPlan.
+func (x *Executor) RunNestedPlan(
+	volatility builtin.Volatility, plan *Plan, parameters []types.Value, sink Sink,
+) (result Result, err error) {
+	isCall := plan.Command == "CALL" || plan.Command == "DO"
+	if volatility != builtin.Volatile && (plan.Writes || isCall) {
+		return result, pgerror.New(pgerrcode.FeatureNotSupported, "%s is not allowed in a non-volatile function",
+			strings.Replace(plan.Command, "SELECT", "SELECT FOR UPDATE", 1))
+	}
+	run := func() error {
 		plan, err := x.preparePlan(plan, nil, parameters)
 		if err == nil {
 			result, err = x.Run(Frame{}, plan, parameters, sink)
 		}
 		return err
-	})
+	}
+	if isCall && plan.Source.IsInner && x.CanEndTransaction() {
+		err = run() // No frame can outlast the transaction. The arguments read no table, and so need none.
+	} else {
+		err = x.runInNewFrame(volatility, plan.Statement, run)
+	}
 	return result, err
 }
 
@@ -81,8 +98,13 @@ func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.S
 			defer c.ReadView.SetActive(true)
 		}
 	}
-	outer, literalEnv, planBytes := c.Frame, c.LiteralEnv, x.nestedPlanBytes
-	defer func() { c.Frame, c.LiteralEnv, x.nestedPlanBytes = outer, literalEnv, planBytes }()
+	literalEnv, planBytes := c.LiteralEnv, x.nestedPlanBytes
+	x.outerFrames = append(x.outerFrames, c.Frame)
+	defer func() {
+		last := len(x.outerFrames) - 1
+		c.Frame, c.LiteralEnv, x.nestedPlanBytes = x.outerFrames[last], literalEnv, planBytes
+		x.outerFrames = slices.Delete(x.outerFrames, last, last+1)
+	}()
 	c.Frame, c.LiteralEnv, x.nestedPlanBytes = inner, nil, planBytes+compiled.PlanBytes
 	defer pgerror.RecoverRaised(&err)
 	return run()
@@ -97,17 +119,20 @@ func (x *Executor) RunInSubtransaction(body func() error) (caught, err error) {
 	}
 	var start sqltxn.Savepoint
 	x.Txn.TakeSavepoint(&start)
-	if err = body(); x.isCatchable(err) {
+	catalog, wasInSubtransaction := x.Txn.Schema.Catalog, x.Call.IsInSubtransaction
+	x.Call.IsInSubtransaction = true
+	defer func() { x.Call.IsInSubtransaction = wasInSubtransaction }()
+	if err = body(); x.IsCatchable(err) {
 		err = x.Txn.Schema.RecordFailedUse(err)
 	}
-	if !x.isCatchable(err) {
+	if !x.IsCatchable(err) {
 		return nil, err
 	}
-	return err, x.Txn.RollBackTo(&start)
+	return err, x.Txn.RollBackNested(&start, catalog)
 }
 
-// isCatchable excludes a cancellation, and the errors that a retry of the outermost statement may hide.
-func (x *Executor) isCatchable(err error) bool {
+// IsCatchable excludes a cancellation, and the errors that a retry of the outermost statement may hide.
+func (x *Executor) IsCatchable(err error) bool {
 	_, hasCode := errors.AsType[*pgerror.Error](err)
 	_, isConflict := errors.AsType[*kv.ConflictError](err)
 	return hasCode && !isConflict && !pgerror.IsRetryable(err) && x.Context.Ctx.Err() == nil

@@ -72,7 +72,7 @@ func (x *Executor) CanForward(plan *Plan, literalEnv *types.Env) bool {
 		literalEnv.IsDayFirst != x.Context.IsDayFirst || literalEnv.Location != x.Context.Location) {
 		return false
 	}
-	return plan.Effects.Has(IsForwardable)
+	return plan.Effects.Has(IsForwardable) && x.Settings.TemporaryRoutines == nil
 }
 
 // preparePlan checks that plan may run, takes its table locks, and returns the member of its family for values.

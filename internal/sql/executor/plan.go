@@ -27,7 +27,8 @@ type planKey struct {
 	roundsFloats   bool
 	isDayFirst     bool
 	// location matters only to a plan with DependsOnTimeZone.
-	location *time.Location
+	location          *time.Location
+	temporaryRoutines *schema.TemporaryRoutines
 }
 
 // Plan is a compiled Statement. All executors with the same planKey share it.
@@ -58,7 +59,7 @@ func (x *Executor) getPlanKey(literalEnv *types.Env) planKey {
 	view, env := &x.Txn.Schema, cmp.Or(literalEnv, &x.Context.Env)
 	return planKey{
 		view.Catalog.Version, view.Resolver.Database, x.Settings.GetUser(), x.Settings.SearchPathText, x.roundsFloats(),
-		env.IsDayFirst, env.Location,
+		env.IsDayFirst, env.Location, x.Settings.TemporaryRoutines,
 	}
 }
 
@@ -78,7 +79,8 @@ func (x *Executor) NewEnvironment(source string) *plan.Environment {
 		FindVirtualTable: pgcatalog.NewVirtualTableFinder(x.Txn.Schema.Catalog),
 		IsDayFirst:       x.Context.IsDayFirst,
 		Location:         x.Context.Location,
-		RoundsFloats:     x.roundsFloats(),
+		Routines:         x.node.Routines, TemporaryRoutines: x.Settings.TemporaryRoutines,
+		RoundsFloats: x.roundsFloats(),
 	}
 }
 
@@ -86,7 +88,7 @@ func (x *Executor) compilePlan(st *Statement, key planKey, declaredTypes []types
 	statistics *plan.Statistics) (*Plan, error) {
 	x.node.Plans.Inc()
 	environment := x.NewEnvironment(st.Source)
-	environment.IsDayFirst, environment.Location = key.isDayFirst, key.location
+	environment.IsDayFirst, environment.Location, environment.Variables = key.isDayFirst, key.location, st.Variables
 	environment.Statistics, statistics.LocalRegion = statistics, x.Context.LocalRegion
 	if x.node.GetTableStatistics != nil {
 		statistics.GetTable = x.node.GetTableStatistics
@@ -111,7 +113,21 @@ func (x *Executor) compilePlan(st *Statement, key planKey, declaredTypes []types
 			result.denial = x.Txn.Schema.Catalog.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege))
 		}
 	}
+	result.denial = cmp.Or(result.denial, x.Txn.Schema.Catalog.CheckExecutable(key.user, compiled.Routines))
 	return result, nil
+}
+
+// CheckPrivileges returns 42501 if the user of p may not run it.
+func (p *Plan) CheckPrivileges() error { return p.denial }
+
+// AreInterchangeable reports whether a plan for a parameter of type a also suits one of type b.
+func AreInterchangeable(a, b types.Type) bool {
+	if a.Record == nil || b.Record == nil || a.Record == b.Record {
+		return a.Record == b.Record && a.IsExactly(b)
+	}
+	return a.IsExactly(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(x, y types.Field) bool {
+		return x.Name == y.Name && AreInterchangeable(x.Type, y.Type)
+	})
 }
 
 // FindPlan returns a plan of query for the executor's catalog and settings. It infers the type of each parameter
@@ -126,7 +142,7 @@ func (x *Executor) FindPlan(query Query, declaredTypes []types.Type) (*Plan, err
 		plans = *cached
 	}
 	for _, candidate := range plans {
-		if candidate.isValidFor(key) && slices.Equal(candidate.DeclaredTypes, declaredTypes) {
+		if candidate.isValidFor(key) && slices.EqualFunc(candidate.DeclaredTypes, declaredTypes, AreInterchangeable) {
 			return candidate, nil
 		}
 	}

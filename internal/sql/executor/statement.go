@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
@@ -15,8 +16,9 @@ type Statement struct {
 	parse.Statement
 	// StalenessBound is that of the hint, if there is one.
 	StalenessBound time.Duration
-	// IsInner marks the query within a utility statement, which has no text of its own.
-	IsInner bool
+	// IsInner marks the query within a utility statement or a routine, which another node cannot find by its text.
+	IsInner   bool
+	Variables plan.Variables
 	// Fingerprint is the start of the text, without literals and comments.
 	Fingerprint string
 	History     sqltxn.History

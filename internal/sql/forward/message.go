@@ -103,7 +103,7 @@ func (r *response) Code(c *codec.Codec) {
 	codec.String(c, &e.Code)
 	if e.Code != "" {
 		for _, field := range []*string{
-			&e.Message, &e.Detail, &e.Hint, &e.Where, &e.Schema, &e.Table, &e.Column, &e.Constraint,
+			&e.Message, &e.Detail, &e.Hint, &e.Where, &e.Schema, &e.Table, &e.Column, &e.Constraint, &e.DataType,
 		} {
 			codec.String(c, field)
 		}

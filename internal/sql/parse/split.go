@@ -10,7 +10,9 @@ import (
 func CutStatement(source string) (statement string, start int, rest string) {
 	scanner := lexer{source: source}
 	start, end, depth := -1, -1, 0
-	for {
+	// A BEGIN ATOMIC body counts as a parenthesis. Its END, unlike that of CASE, follows a semicolon or ATOMIC.
+	var previous token
+	for isInBody := false; ; {
 		current := scanner.next()
 		isSeparator := depth <= 0 && current.isSymbol(';')
 		switch {
@@ -25,12 +27,29 @@ func CutStatement(source string) (statement string, start int, rest string) {
 			depth++
 		case current.isSymbol(')'):
 			depth--
+		case depth == 0 && previous.isWord("begin") && current.isWord("atomic") && definesRoutine(source[start:]):
+			depth, isInBody = 1, true
+		case isInBody && current.isWord("end") && (previous.isSymbol(';') || previous.isWord("atomic")):
+			depth, isInBody = 0, false
+		}
+		if current.kind != tokenComment {
+			previous = current
 		}
 		if start < 0 {
 			start = current.start
 		}
 		if current.kind != tokenComment || end >= 0 && current.isStalenessHint() {
 			end = scanner.position
+		}
+	}
+}
+
+// definesRoutine reports whether text starts with CREATE [OR REPLACE] FUNCTION or PROCEDURE.
+func definesRoutine(text string) bool {
+	for scanner := (lexer{source: text}); ; {
+		current := scanner.next()
+		if current.kind != tokenComment && !current.isWord("create") && !current.isWord("or") && !current.isWord("replace") {
+			return current.isWord("function") || current.isWord("procedure")
 		}
 	}
 }

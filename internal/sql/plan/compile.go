@@ -66,6 +66,12 @@ type Environment struct {
 	FindVirtualTable func(schemaName, name string) *VirtualTable
 	// CompileMutation compiles an INSERT, UPDATE or DELETE, apart from its WITH clause, in an empty scope.
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
+	// Routines is nil if the plan never runs. TemporaryRoutines may be nil.
+	Routines          RoutineLinker
+	TemporaryRoutines *schema.TemporaryRoutines
+	Variables         Variables
+	// OnRoutineUse, unless nil, is called for each call of a routine in the statement's own text. It may change the name.
+	OnRoutineUse func(call *pg_query.FuncCall, routine *schema.Routine)
 	// ListRowTriggers, unless nil, returns the triggers of a table in the order in which they fire.
 	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
@@ -88,7 +94,7 @@ type Environment struct {
 
 // NewResolver returns the resolver of stored relations.
 func (e *Environment) NewResolver() *schema.Resolver {
-	resolver := &schema.Resolver{Catalog: e.Catalog, User: e.User, SearchPath: e.SearchPath}
+	resolver := &schema.Resolver{Catalog: e.Catalog, User: e.User, SearchPath: e.SearchPath, Temporary: e.TemporaryRoutines}
 	if database := e.Catalog.FindDatabase(e.Database); database != nil {
 		resolver.Database = database.OID
 	}
@@ -237,6 +243,17 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 
 func (s *Scope) compileStatement(node *pg_query.Node) {
 	statement := s.statement
+	switch update := node.GetUpdateStmt(); {
+	case node.GetCallStmt() != nil:
+		s.compileCall(node.GetCallStmt().Funccall)
+		return
+	case node.GetDoStmt() != nil:
+		s.compileDo(node.GetDoStmt())
+		return
+	case update != nil && update.Relation == nil:
+		s.compileVariableUpdate(update.TargetList[0].GetResTarget())
+		return
+	}
 	if selection := node.GetSelectStmt(); selection != nil {
 		q := s.bindTypedQuery(selection)
 		for _, expression := range append(q.listOutputs(), exec.NewAnd(q.from.conjuncts...), q.having) {

@@ -155,6 +155,9 @@ func (s *Scope) bindParameter(reference *pg_query.ParamRef) exec.Expr {
 	if index < 0 || index >= maxParameterCount {
 		s.raiseAt(reference.Location, pgerrcode.UndefinedParameter, "there is no parameter $%d", reference.Number)
 	}
+	if constants := s.Environment.Variables.Constants; index < len(constants) {
+		return constants[index]
+	}
 	s.declareParameters(make([]types.Type, max(0, index+1-len(s.isParameterUsed))))
 	s.isParameterUsed[index] = true
 	delete(s.hasProvisionalType, index)

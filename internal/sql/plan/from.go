@@ -251,25 +251,27 @@ func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar)
 func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	calls, scan := listRangeCalls(node), &exec.FunctionScan{}
 	var columns, results []column
+	var isExpanded bool
 	dependencies := s.trackDependencies(func() {
 		for _, call := range calls {
 			kind, _ := builtin.GetKind(getBuiltinName(call.Funcname))
-			if kind == builtin.AggregateKind || call.Over != nil {
+			if kind == builtin.AggregateKind && !s.overloadsAggregate(call) || call.Over != nil {
 				s.bindFunction(call) // Reports that the call is not allowed here.
 			}
 			function, arguments := s.resolveCall(call)
 			s.applyColumnDefinitions(function, node.Coldeflist)
 			setCall, callColumns := s.newSetCall(function, arguments)
 			scan.Calls, results = append(scan.Calls, setCall), append(results, callColumns...)
-			if len(callColumns) == 1 && callColumns[0].value.Type().IsNamedComposite() && node.Coldeflist == nil {
-				callColumns = s.expandRecord(callColumns[0].value)
+			if t := callColumns[0].value.Type(); function.IsRoutine && t.IsComposite() ||
+				len(callColumns) == 1 && t.IsNamedComposite() && node.Coldeflist == nil {
+				callColumns, isExpanded = s.expandRecord(callColumns[0].value), true
 			}
 			columns = append(columns, callColumns...)
 		}
 	})
 	name := getLastName(calls[0].Funcname)
-	isScalar := len(columns) == 1 && columns[0].field.ID == 0
-	if isScalar && columns[0].name == getBuiltinName(calls[0].Funcname) {
+	isScalar := len(columns) == 1 && !isExpanded
+	if isScalar && (columns[0].name == getBuiltinName(calls[0].Funcname) || columns[0].name == name) {
 		columns[0].name = cmp.Or(node.Alias.GetAliasname(), name)
 	}
 	scan.OrdinalitySlot = s.allocateSlots(1)
@@ -290,6 +292,9 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 
 // applyColumnDefinitions binds AS alias(name type, ...) to a function that returns untyped records.
 func (s *Scope) applyColumnDefinitions(function *builtin.Function, definitions []*pg_query.Node) {
+	if function.IsRoutine && function.Result.Is(types.Record) && function.Result.Record == nil {
+		function.NeedsColumnList = true
+	}
 	if function.NeedsColumnList != (definitions != nil) {
 		pgerror.Raise(pgerror.New(pgerrcode.SyntaxError,
 			`a column definition list is required for, and only allowed for, functions returning "record"`))
@@ -301,6 +306,10 @@ func (s *Scope) applyColumnDefinitions(function *builtin.Function, definitions [
 		definition := node.GetColumnDef()
 		columnType := pgerror.Must(s.resolveTypeName(definition.TypeName))
 		function.Columns = append(function.Columns, types.Field{Name: definition.Colname, Type: columnType})
+	}
+	if function.IsRoutine && definitions != nil {
+		function.Result = types.NewRecordType(function.Columns)
+		function.Columns = []types.Field{{Type: function.Result}}
 	}
 }
 

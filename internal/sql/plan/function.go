@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/types"
 )
 
@@ -16,16 +17,17 @@ func (s *Scope) bindFunction(call *pg_query.FuncCall) exec.Expr {
 	switch kind, exists := builtin.GetKind(getBuiltinName(call.Funcname)); {
 	case call.Over != nil:
 		return s.bindWindowCall(call)
-	case kind == builtin.AggregateKind:
+	case kind == builtin.AggregateKind && !s.overloadsAggregate(call):
 		return s.bindAggregate(call)
-	case kind == builtin.SetReturningKind:
-		return s.bindSetCall(call)
-	case !exists && isCastCall(call):
+	case !exists && isCastCall(call) && len(s.listRoutines(call)) == 0:
 		return s.bindCast(&pg_query.TypeCast{
 			Arg: call.Args[0], TypeName: &pg_query.TypeName{Names: call.Funcname, Location: call.Location},
 		})
 	}
 	function, arguments := s.resolveCall(call)
+	if function.Kind == builtin.SetReturningKind {
+		return s.bindSetCall(call, function, arguments)
+	}
 	return s.newCall(function, arguments...)
 }
 
@@ -40,15 +42,31 @@ func hasAggregateClause(call *pg_query.FuncCall) bool {
 	return call.AggDistinct || call.AggOrder != nil || call.AggFilter != nil
 }
 
-// resolveCall selects the function, converts the arguments, and checks that the call's syntax suits it.
-func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.Expr) {
-	name, arguments := getBuiltinName(call.Funcname), s.bindArguments(call)
+// selectFunction returns the built-in or user-defined function of call, and its arguments by position.
+func (s *Scope) selectFunction(call *pg_query.FuncCall) (*builtin.Function, []exec.Expr) {
+	name, routines := getBuiltinName(call.Funcname), s.listRoutines(call)
+	hasNames := slices.ContainsFunc(call.Args, func(node *pg_query.Node) bool { return node.GetNamedArgExpr() != nil })
+	var arguments []exec.Expr
+	if len(routines) > 0 || hasNames && !pgnames.HasName(pgnames.Function, name) {
+		var names []string
+		arguments, names = s.bindNamedArguments(call, false)
+		if candidate := s.selectRoutine(call, routines, arguments, names, "function"); candidate != nil {
+			return s.bindRoutineCall(call, candidate, arguments)
+		}
+	}
+	if arguments == nil || call.AggWithinGroup {
+		arguments = s.bindArguments(call)
+	}
 	resolveFunction := builtin.ResolveFunction
 	if s.Environment.IsStored {
 		resolveFunction = builtin.ResolveStoredFunction
 	}
 	function, err := resolveFunction(name, mapSlice(arguments, exec.Expr.Type))
 	s.checkAt(call.Location, err)
+	return function, arguments
+}
+
+func (s *Scope) recordCall(function *builtin.Function) {
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
 		s.statement.CallEffects |= function.Effects
@@ -57,6 +75,13 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 			s.statement.UnrepeatableCallCount++
 		}
 	}
+}
+
+// resolveCall selects the function, converts the arguments, and checks that the call's syntax suits it.
+func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.Expr) {
+	name := getBuiltinName(call.Funcname)
+	function, arguments := s.selectFunction(call)
+	s.recordCall(function)
 	isAggregate, isWindow := function.Kind == builtin.AggregateKind, function.Kind == builtin.WindowKind
 	reject := func(format string) { s.raiseAt(call.Location, pgerrcode.WrongObjectType, format, name) }
 	switch {
@@ -269,12 +294,12 @@ func wrapScalarAsSet(function builtin.Function) *builtin.Function {
 }
 
 // bindSetCall binds a set-returning function in a select list.
-func (s *Scope) bindSetCall(node *pg_query.FuncCall) exec.Expr {
+func (s *Scope) bindSetCall(node *pg_query.FuncCall, function *builtin.Function, arguments []exec.Expr) exec.Expr {
 	if s.allowed&setReturningCalls == 0 {
 		s.raiseAt(node.Location, pgerrcode.FeatureNotSupported, "set-returning functions are not allowed in %s",
 			s.clause)
 	}
-	call, columns := s.newSetCall(s.resolveCall(node))
+	call, columns := s.newSetCall(function, arguments)
 	for i, slot := range s.query.addSetCall(call).Slots {
 		columns[i].value = newNamedRef(columns[i].value.Type(), slot, columns[i].name)
 		s.setCollation(columns[i].value, s.mergeOperandCollations(call.Arguments))

@@ -228,6 +228,9 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 
 // resolveColumn resolves a column, or a whole row if reference names a FROM item.
 func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
+	if variable := s.findVariable(reference); variable != nil {
+		return column{name: getLastName(reference.Fields), value: variable}
+	}
 	names, location := listNames(reference.Fields), reference.Location
 	qualifiers, name := names[:len(names)-1], names[len(names)-1]
 	if len(qualifiers) > 0 {
@@ -274,6 +277,8 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 	reference := node.GetColumnRef()
 	if !endsWithStar(reference.GetFields()) {
 		return nil, false
+	} else if variable := s.findVariable(reference); variable != nil {
+		return s.expandRecord(variable), true
 	}
 	items := s.listUnqualifiedItems()
 	if count := len(reference.Fields); count > 1 {

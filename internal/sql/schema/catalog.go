@@ -25,6 +25,8 @@ type Catalog struct {
 	indexTables map[OID]*Table
 	// userTypes has each enum and domain under its own OID and under that of its array type.
 	userTypes map[OID]*UserType
+	// overloads has the routines of each name. The slices are immutable.
+	overloads map[qualifiedName][]*Routine
 	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
 	unrepairedTables map[uint32]*Table
 	// outdatedIndexes has each index for which IsOutdated holds, by StorageID.
@@ -46,7 +48,8 @@ const (
 func newCatalog() *Catalog {
 	return &Catalog{nextOID: FirstUserOID, descriptors: map[OID]Descriptor{}, rows: map[OID]string{},
 		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, userTypes: map[OID]*UserType{},
-		unrepairedTables: map[uint32]*Table{}, outdatedIndexes: map[uint32]*Index{}}
+		unrepairedTables: map[uint32]*Table{}, outdatedIndexes: map[uint32]*Index{},
+		overloads: map[qualifiedName][]*Routine{}}
 }
 
 // NewInitialCatalog returns version 0: the superuser root, without a password, and two empty databases.
@@ -77,6 +80,8 @@ func listNames(descriptor Descriptor) []qualifiedName {
 		return []qualifiedName{{databaseScope, d.Name}}
 	case *Namespace:
 		return []qualifiedName{{d.Database, d.Name}}
+	case *Routine:
+		return nil
 	case *UserType:
 		return []qualifiedName{getTypeKey(d.Namespace, d.Name)}
 	case *Table:
@@ -93,6 +98,9 @@ func listNames(descriptor Descriptor) []qualifiedName {
 
 func (c *Catalog) add(descriptor Descriptor) {
 	c.descriptors[descriptor.GetObject().OID] = descriptor
+	if routine, ok := descriptor.(*Routine); ok {
+		c.addOverload(routine)
+	}
 	for _, name := range listNames(descriptor) {
 		c.names[name] = descriptor
 	}
@@ -119,6 +127,9 @@ func (c *Catalog) remove(oid OID) {
 	}
 	delete(c.descriptors, oid)
 	delete(c.rows, oid)
+	if routine, ok := descriptor.(*Routine); ok {
+		c.removeOverload(routine)
+	}
 	for _, name := range listNames(descriptor) {
 		delete(c.names, name)
 	}

@@ -27,7 +27,7 @@ func (c *Catalog) Edit() *Editor {
 		descriptors: maps.Clone(c.descriptors),
 		names:       maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
 		userTypes: maps.Clone(c.userTypes), unrepairedTables: maps.Clone(c.unrepairedTables),
-		outdatedIndexes: maps.Clone(c.outdatedIndexes)}
+		outdatedIndexes: maps.Clone(c.outdatedIndexes), overloads: maps.Clone(c.overloads)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}
 }
 

@@ -40,7 +40,7 @@ type Object struct {
 	RowSecurity RowSecurity `json:",omitzero"`
 }
 
-// Descriptor is a *Database, *Namespace, *Table, *UserType or *Role.
+// Descriptor is a *Database, *Namespace, *Table, *UserType, *Routine or *Role.
 type Descriptor interface{ GetObject() *Object }
 
 // GetObject implements Descriptor.

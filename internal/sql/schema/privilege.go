@@ -25,13 +25,14 @@ const (
 	Create
 	Temporary
 	Connect
+	Execute
 )
 
 // PrivilegeLetters and PrivilegeNames describe the privilege 1<<i at index i.
-const PrivilegeLetters = "arwdDxtUCTc"
+const PrivilegeLetters = "arwdDxtUCTcX"
 
 var PrivilegeNames = []string{"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER",
-	"USAGE", "CREATE", "TEMPORARY", "CONNECT"}
+	"USAGE", "CREATE", "TEMPORARY", "CONNECT", "EXECUTE"}
 
 // ParsePrivilege returns the privilege name, in any case, or 0.
 func ParsePrivilege(name string) Privileges {
@@ -64,6 +65,24 @@ type DefaultGrant struct {
 	Grants             []Grant
 }
 
+// RoutineGrantKind is the DefaultGrant.Kind of functions and procedures. Such a rule for all namespaces replaces
+// NewDefaultRoutineGrants.
+const RoutineGrantKind Kind = 'f'
+
+// NewDefaultRoutineGrants returns the grants of a routine to which no rule applies.
+func NewDefaultRoutineGrants() []Grant { return []Grant{{Privileges: Execute}} }
+
+// ListImpliedGrants returns the Grants with which g has no effect.
+func (g *DefaultGrant) ListImpliedGrants() []Grant {
+	if g.Kind == RoutineGrantKind && g.Namespace == 0 {
+		return NewDefaultRoutineGrants()
+	}
+	return nil
+}
+
+// IsRedundant reports whether g has no effect.
+func (g *DefaultGrant) IsRedundant() bool { return slices.Equal(g.Grants, g.ListImpliedGrants()) }
+
 // GetNoun returns what messages call descriptor: "table", "schema" and so on.
 func GetNoun(descriptor Descriptor) string {
 	switch d := descriptor.(type) {
@@ -71,6 +90,11 @@ func GetNoun(descriptor Descriptor) string {
 		return "database"
 	case *Namespace:
 		return "schema"
+	case *Routine:
+		if d.IsProcedure {
+			return "procedure"
+		}
+		return "function"
 	case *UserType:
 		return "type"
 	case *Table:
@@ -89,6 +113,8 @@ func GetAllPrivileges(descriptor Descriptor) Privileges {
 		return Create | Temporary | Connect
 	case *Namespace:
 		return Usage | Create
+	case *Routine:
+		return Execute
 	case *Table:
 		if d.Kind == SequenceKind {
 			return Select | Update | Usage

@@ -14,6 +14,8 @@ type Resolver struct {
 	User OID
 	// SearchPath holds unquoted namespace names, and possibly "$user".
 	SearchPath []string
+	// Temporary may be nil.
+	Temporary *TemporaryRoutines
 	// Used, unless nil, records what functions and virtual tables read in Catalog during execution.
 	Used *UsedObjects
 }

@@ -52,6 +52,7 @@ type document struct {
 	Namespace  *Namespace `json:",omitempty"`
 	Table      *Table     `json:",omitempty"`
 	UserType   *UserType  `json:"Enum,omitempty"`
+	Routine    *Routine   `json:",omitempty"`
 	Role       *Role      `json:",omitempty"`
 }
 
@@ -65,7 +66,7 @@ func (c *Catalog) setHeader(header document) {
 
 func newDocument(d Descriptor) document {
 	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d),
-		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d),
+		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d), Routine: castDescriptor[*Routine](d),
 		UserType: castDescriptor[*UserType](d)}
 }
 
@@ -79,6 +80,8 @@ func (d document) getDescriptor() Descriptor {
 		return d.Table
 	case d.UserType != nil:
 		return d.UserType
+	case d.Routine != nil:
+		return d.Routine
 	case d.Role != nil:
 		return d.Role
 	}

@@ -202,6 +202,7 @@ func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 func (e *Editor) listAffected(changed []OID) []OID {
 	affected := slices.Clone(changed)
 	for _, oid := range changed {
+		affected = append(affected, e.listRivalRoutines(oid)...)
 		if child := e.GetTable(oid); child != nil {
 			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
 		}

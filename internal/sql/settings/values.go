@@ -48,6 +48,7 @@ type Values struct {
 	IsDeferrableByDefault                    bool
 	IsLocalOnly, IsRegionDurable             bool
 	ConstraintModes                          exec.ConstraintModes
+	TemporaryRoutines                        *schema.TemporaryRoutines
 	FloatDigitsDropped                       int
 	IsReadOnlyByDefault, HasAdmissionControl bool
 }

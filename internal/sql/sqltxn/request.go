@@ -16,6 +16,8 @@ type Request struct {
 	IsLocal, IsIrreversible bool
 	// ForbidsSpeculation is set once the statement has failed while it assumed keys to be free.
 	ForbidsSpeculation bool
+	// HasEndedTransaction is set once a procedure has committed or rolled back.
+	HasEndedTransaction bool
 	History
 }
 

@@ -53,6 +53,7 @@ type retryState struct {
 func (t *Transaction) BeginAttempts() {
 	r := &t.retries
 	t.markRestart(&r.statementStart)
+	t.Schema.pendingAtRestart = nil
 	r.restartCount, r.needsFreshSchema, r.enforcedStaleness = 0, false, 0
 }
 
@@ -90,6 +91,9 @@ func (t *Transaction) PrepareRetry(err error, reach Retry) (Retry, error) {
 
 func (t *Transaction) repeatFrom(start *Savepoint) {
 	t.restore(start)
+	if t.Cursors = start.cursors; t.Schema.pendingAtRestart != nil {
+		t.Schema.pendingChanges = *t.Schema.pendingAtRestart
+	}
 	t.Sequences.rewind(start.sequences)
 	t.Work.RetryCount++
 }

@@ -34,6 +34,7 @@ type Savepoint struct {
 	settings, committedSettings *settings.Values
 	sequences                   sequenceMark
 	notifications               notificationMark
+	cursors                     StoredCursors
 	// lockCount is the number of advisory and table locks that the transaction held.
 	lockCount, writeCount int
 
@@ -55,8 +56,8 @@ func (t *Transaction) TakeSavepoint(target *Savepoint) {
 // markRestart is the part of TakeSavepoint that RestartStatement needs, and so every statement pays for.
 func (t *Transaction) markRestart(target *Savepoint) {
 	target.settings, target.committedSettings = t.settings.Values, t.settings.Committed
-	target.isReadOnly, target.sequences = t.isReadOnly, t.Sequences.takeMark()
 	target.notifications = t.Notifications.takeMark()
+	target.isReadOnly, target.sequences, target.cursors = t.isReadOnly, t.Sequences.takeMark(), t.Cursors
 	t.markWrites(target)
 }
 
@@ -85,13 +86,9 @@ func (t *Transaction) restore(target *Savepoint) {
 // RollBackTo undoes all that has followed target, except for the calls of sequence functions.
 func (t *Transaction) RollBackTo(target *Savepoint) error {
 	hadOwnSchema := t.Schema.HasOwnChanges()
-	if t.Schema.pendingChanges = (ddl.Pending{}); target.txnNumber == t.txnCount {
-		t.Schema.pendingChanges = target.pendingChanges
-	}
-	t.restore(target)
-	t.Locks.ReleaseAfter(target.lockCount)
+	t.undoAfter(target)
 	if target.writeCount == t.writeCount {
-		return nil // No schema change has followed target, which may lie within the running statement.
+		return nil // No schema change has followed target.
 	}
 	t.markWrites(&t.retries.statementStart)
 	// A suspended query reads no catalog for its functions when it continues.
@@ -102,6 +99,15 @@ func (t *Transaction) RollBackTo(target *Savepoint) error {
 		t.Sequences.rollBackTo(target)
 	}
 	return nil
+}
+
+func (t *Transaction) undoAfter(target *Savepoint) {
+	if t.Schema.pendingChanges = (ddl.Pending{}); target.txnNumber == t.txnCount {
+		t.Schema.pendingChanges = target.pendingChanges
+	}
+	t.restore(target)
+	t.Cursors = t.Cursors.keepOnly(target.cursors)
+	t.Locks.ReleaseAfter(target.lockCount)
 }
 
 // NewNoBlockError returns the error of a command that needs an explicit transaction.

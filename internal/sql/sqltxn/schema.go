@@ -36,6 +36,10 @@ type schemaChanges struct {
 	// hasSavedChanges is set once the kv.Txn has schema changes. pendingChanges are not in it yet.
 	hasSavedChanges bool
 	pendingChanges  ddl.Pending
+	// pendingAtRestart is set if the running statement has saved pendingChanges, which its restart undoes.
+	pendingAtRestart *ddl.Pending
+	// isChanging is set while ExecuteChange runs.
+	isChanging bool
 	// locksCatalog is set once schema changes cannot be pending any more.
 	locksCatalog bool
 	overlay      accessOverlay
@@ -99,14 +103,19 @@ func (s *Schema) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) 
 		if catalog.HasUnrepairedTables() {
 			s.txn.execution.AddKeyChecker(catalog)
 		}
-		if names := (nameState{s.txn.txnCount, s.txn.execution.SettingsVersion, catalog}); names != s.recordedNames {
-			s.recordedNames = names
-			s.used.AddResolver(&s.Resolver)
-			s.used.Add(s.txn.settings.SessionRole)
-		}
+		s.RecordNames()
 	}
 	s.guardOutdatedIndexes()
 	return nil
+}
+
+// RecordNames makes the transaction depend on the current roles and search path.
+func (s *Schema) RecordNames() {
+	if names := (nameState{s.txn.txnCount, s.txn.execution.SettingsVersion, s.Catalog}); names != s.recordedNames {
+		s.recordedNames = names
+		s.used.AddResolver(&s.Resolver)
+		s.used.Add(s.txn.settings.SessionRole)
+	}
 }
 
 // accessOverlay caches the latest result of applyAccessChanges, so that its plans are reused.

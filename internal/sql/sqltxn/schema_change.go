@@ -3,6 +3,7 @@ package sqltxn
 import (
 	"errors"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
@@ -12,7 +13,7 @@ import (
 // transaction that depends on the whole schema would fail if one committed.
 func (s *Schema) canPostponeSave() bool {
 	t := s.txn
-	if t.phase != Explicit || t.isPipelined || s.locksCatalog {
+	if t.phase != Explicit || t.isPipelined || s.locksCatalog || t.execution.Depth > 0 {
 		return false
 	}
 	return !s.pendingChanges.IsFull() && !s.used.IncludesAll()
@@ -21,6 +22,11 @@ func (s *Schema) canPostponeSave() bool {
 // ExecuteChange runs request in the statement that has begun. After an error the statement may restart.
 func (s *Schema) ExecuteChange(manager *ddl.Manager, request *ddl.Request) (*ddl.Result, error) {
 	t := s.txn
+	if s.isChanging { // The outer change would overwrite the catalog of this one.
+		return nil, pgerror.Unsupported("a schema change in a function that another schema change calls")
+	}
+	s.isChanging = true
+	defer func() { s.isChanging = false }()
 	pending := s.pendingChanges
 	if s.canPostponeSave() {
 		request.Pending = &pending
@@ -61,6 +67,8 @@ func (s *Schema) savePendingChanges() error {
 	s.locksCatalog = true
 	if s.pendingChanges.IsEmpty() {
 		return nil
+	} else if t.execution.Depth > 0 {
+		return s.saveWithinStatement()
 	}
 	err := t.RunSilentStatement(StatementStart{IsSchemaChange: true}, func() error {
 		return s.pendingChanges.Save(t.execution.Ctx, t.execution.Txn)

@@ -35,10 +35,12 @@ func (t *Transaction) GetStatementOptions() kv.StatementOptions { return t.state
 func (t *Transaction) IsStatementStale() bool { return t.statementOptions.MaxStaleness > 0 }
 
 // BeginStatement starts a statement that uses data, and reads the schema. A nested statement is a part of the
-// outermost one, and does not call it.
+// outermost one, and keeps its schema.
 func (t *Transaction) BeginStatement(start StatementStart) error {
 	c, isFirst := t.execution, !t.HasSnapshot()
-	if isFirst {
+	if c.Depth > 0 {
+		return t.PrepareNestedStatement(true)
+	} else if isFirst {
 		t.beginTxn(start.Txn)
 	}
 	options := &t.statementOptions
@@ -101,6 +103,12 @@ func (t *Transaction) IsDumping() bool {
 // RunSilentStatement runs body as a statement of its own, and restarts it alone. So body must have no output, and no
 // effect outside the kv.Txn.
 func (t *Transaction) RunSilentStatement(start StatementStart, body func() error) error {
+	if t.execution.Depth > 0 { // Only the outermost statement can restart.
+if err := t.BeginStatement(start); err != nil {
+return err
+}
+return body()
+}
 	err := kv.ErrRestartStatement
 	for i := 0; i < maxStatementRestarts && errors.Is(err, kv.ErrRestartStatement); i++ {
 		if err = t.BeginStatement(start); err == nil {

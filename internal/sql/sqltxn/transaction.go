@@ -83,6 +83,7 @@ type block struct {
 	initialSettings *settings.Values
 	// savepoints is shared with retryState.transactionStart, so its elements are never overwritten.
 	savepoints []Savepoint
+	Cursors    StoredCursors
 
 	// IsAdmitted is set once admission control has decided on the transaction.
 	IsAdmitted bool

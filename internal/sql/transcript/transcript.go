@@ -1,4 +1,4 @@
-// Package transcript runs the SQL scripts of tests. A script has one statement per line, each
+// Package transcript runs the SQL scripts of tests. A statement has one line and the indented ones after it, and is
 // followed by its expected output in lines that start with "-->".
 //
 // The output in testdata/portable is PostgreSQL's: after editing such a script, regenerate it with
@@ -6,6 +6,7 @@
 package transcript
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"os"
@@ -76,14 +77,14 @@ func RunScriptsOnPostgres(t *testing.T) {
 // CompareWithPostgres runs statements on PostgreSQL and in each locality, and requires equal rows
 // and tags. Only the class of an error has to match, since a statement may have several faults.
 func CompareWithPostgres(t *testing.T, statements []string) {
-	reference, connections := ConnectToPostgres(t), map[string]*pgx.Conn{}
+	reference, connections := reconnectWithNotices(t, ConnectToPostgres(t)), map[string]*pgx.Conn{}
 	for name := range localities {
-		connections[name] = pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+		connections[name] = reconnectWithNotices(t, pgwiretest.Start(t, pgwiretest.Options{}).Connect(t))
 	}
 	run := func(connection *pgx.Conn, statement, localityClause string) (output, summary string) {
 		output = strings.Join(runStatement(t, connection, statement, localityClause), "\n")
-		if strings.HasPrefix(output, "ERROR") {
-			return output, output[:len("ERROR 23")]
+		if start := strings.Index("\n"+output, "\nERROR "); start >= 0 {
+			return output, output[:start+len("ERROR 23")]
 		}
 		return output, output
 	}
@@ -135,11 +136,15 @@ func runScript(t *testing.T, connection *pgx.Conn, path, localityClause string, 
 	if err != nil {
 		t.Fatal(err)
 	}
+	connection = reconnectWithNotices(t, connection)
 	var updated strings.Builder
 	lines := strings.SplitAfter(string(content), "\n")
 	for i := 0; i < len(lines); {
 		statement, lineNumber, expected, actual := lines[i], i+1, "", ""
-		for i++; i < len(lines) && strings.HasPrefix(lines[i], outputPrefix); i++ {
+		for i++; i < len(lines) && strings.HasPrefix(lines[i], " "); i++ {
+			statement += lines[i]
+		}
+		for ; i < len(lines) && strings.HasPrefix(lines[i], outputPrefix); i++ {
 			expected += lines[i]
 		}
 		if strings.TrimSpace(statement) != "" && !strings.HasPrefix(statement, "--") {
@@ -165,11 +170,33 @@ func expandMacros(statement, localityClause string) string {
 	return strings.ReplaceAll(statement, localityMacro, regionColumn+localityClause)
 }
 
-// runStatement returns the rows and the tag, or the error. Constraint violations include their detail.
+// noticesKey names the lines of the pending notices in pgconn.PgConn.CustomData.
+const noticesKey = "notices"
+
+// reconnectWithNotices returns a further connection, which keeps the notices of RAISE for runStatement.
+func reconnectWithNotices(t *testing.T, original *pgx.Conn) *pgx.Conn {
+	config := original.Config()
+	config.OnNotice = func(connection *pgconn.PgConn, notice *pgconn.Notice) {
+		if position, _, _ := strings.Cut(notice.Where, "\n"); strings.HasSuffix(position, " at RAISE") {
+			lines, _ := connection.CustomData()[noticesKey].([]string)
+			connection.CustomData()[noticesKey] = append(lines, notice.Severity+": "+notice.Message)
+		}
+	}
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
+}
+
+// runStatement returns the notices, and then the rows and the tag, or the error. Constraint violations include their detail.
 func runStatement(t *testing.T, connection *pgx.Conn, statement, localityClause string) (lines []string) {
 	results, err := connection.PgConn().Exec(t.Context(), expandMacros(statement, localityClause)).ReadAll()
+	lines, _ = connection.PgConn().CustomData()[noticesKey].([]string)
+	delete(connection.PgConn().CustomData(), noticesKey)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		lines = []string{"ERROR " + failure.Code + ": " + failure.Message}
+		lines = append(lines, "ERROR "+failure.Code+": "+failure.Message)
 		if strings.HasPrefix(failure.Code, "23") && failure.Detail != "" {
 			lines = append(lines, failure.Detail)
 		}

@@ -31,6 +31,7 @@ const (
 	BitOID                OID = 1560
 	VarbitOID             OID = 1562
 	NumericOID            OID = 1700
+	RefCursorOID          OID = 1790
 	RegProcedureOID       OID = 2202
 	RegOperOID            OID = 2203
 	RegOperatorOID        OID = 2204
@@ -40,6 +41,7 @@ const (
 	AnyOID                OID = 2276
 	AnyArrayOID           OID = 2277
 	VoidOID               OID = 2278
+	TriggerOID            OID = 2279
 	AnyElementOID         OID = 2283
 	AnyNonArrayOID        OID = 2776
 	UUIDOID               OID = 2950
@@ -166,6 +168,7 @@ var scalarInfos = []Info{
 	{BitOID, "bit", "bit", -1, BitStringCategory, StringKind, 1561, 0, false},
 	{VarbitOID, "varbit", "bit varying", -1, BitStringCategory, StringKind, 1563, 0, true},
 	{NumericOID, "numeric", "numeric", -1, NumericCategory, NumericKind, 1231, 0, false},
+	{RefCursorOID, "refcursor", "refcursor", -1, UserCategory, StringKind, 2201, 0, false},
 	{RegProcedureOID, "regprocedure", "regprocedure", 4, NumericCategory, IntKind, 2207, 0, false},
 	{RegOperOID, "regoper", "regoper", 4, NumericCategory, IntKind, 2208, 0, false},
 	{RegOperatorOID, "regoperator", "regoperator", 4, NumericCategory, IntKind, 2209, 0, false},
@@ -175,6 +178,7 @@ var scalarInfos = []Info{
 	{AnyOID, "any", "\"any\"", 4, PseudoCategory, NullKind, 0, 0, false},
 	{AnyArrayOID, "anyarray", "anyarray", -1, PseudoCategory, NullKind, 0, 0, false},
 	{VoidOID, "void", "void", 4, PseudoCategory, StringKind, 0, 0, false},
+	{TriggerOID, "trigger", "trigger", 4, PseudoCategory, StringKind, 0, 0, false},
 	{AnyElementOID, "anyelement", "anyelement", 4, PseudoCategory, NullKind, 0, 0, false},
 	{AnyNonArrayOID, "anynonarray", "anynonarray", 4, PseudoCategory, NullKind, 0, 0, false},
 	{UUIDOID, "uuid", "uuid", 16, UserCategory, UUIDKind, 2951, 0, false},

@@ -65,7 +65,7 @@ func ParseText(env *Env, t Type, text string) (Value, error) {
 
 func parseBaseText(env *Env, t Type, text string) (Value, error) {
 	switch t = t.StripDomain(); t.OID {
-	case TextOID, VarcharOID, UnknownOID, NodeTreeOID, ACLItemOID:
+	case TextOID, VarcharOID, UnknownOID, NodeTreeOID, ACLItemOID, RefCursorOID:
 		return NewString(text), nil
 	case Int2OID, Int4OID, Int8OID:
 		return parseInteger(t, text, 8*int(t.Size()))

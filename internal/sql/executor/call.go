@@ -1,0 +1,139 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+const (
+	// maxCallDepth bounds the routines that run at once.
+	maxCallDepth = 3000
+	// stepsPerCheck is the number of calls and loop iterations between two checks for cancellation.
+	stepsPerCheck = 64
+)
+
+// Call describes the innermost routine that is running. Each call starts from a copy of its caller's, and restores that.
+type Call struct {
+	// Activation is nil outside all routines.
+	Activation Activation
+	// IsReadOnly is set within a function that is not volatile, and so in all that it calls.
+	IsReadOnly bool
+	// IsAtomic is set within a routine that must not end the transaction.
+	IsAtomic bool
+	// IsInSubtransaction is set within RunInSubtransaction.
+	IsInSubtransaction bool
+	depth, stackBytes  int
+}
+
+// Activation is one running call of a routine.
+type Activation interface {
+	// AppendStack adds to context a line for the position in this call and in each of its callers.
+	AppendStack(context string) string
+}
+
+// EnterCall accounts for a call that needs stackBytes.
+func (x *Executor) EnterCall(stackBytes int) error {
+	x.Call.depth++
+	return cmp.Or(x.ReserveStack(stackBytes), x.CountStep())
+}
+
+// ReserveStack adds byteCount, which may be negative, to the estimated stack of the running call.
+func (x *Executor) ReserveStack(byteCount int) error {
+	if x.Call.stackBytes += byteCount; x.Call.depth > maxCallDepth || x.Call.stackBytes > maxNestedPlanBytes {
+		return newStackDepthError()
+	}
+	return nil
+}
+
+func newStackDepthError() error {
+	return pgerror.New(pgerrcode.StatementTooComplex, "stack depth limit exceeded")
+}
+
+// CountStep is called by every iteration of a routine. It lets the event loop continue, and reports a cancellation.
+func (x *Executor) CountStep() error {
+	if x.stepCount++; x.stepCount%stepsPerCheck != 0 {
+		return nil
+	}
+	eventloop.DetachIfSlow()
+	return context.Cause(x.Context.Ctx)
+}
+
+// CanEndTransaction reports whether the running routine may COMMIT or ROLLBACK.
+func (x *Executor) CanEndTransaction() bool {
+	return !x.Call.IsAtomic && x.Txn.Request.IsSingleStatement && x.Context.Depth == 0
+}
+
+// EndTransaction commits or rolls back for a routine, and begins the next transaction.
+func (x *Executor) EndTransaction(commits, chains bool) error {
+	modes, cursors := x.Txn.GetModes(), x.Txn.Cursors.ListLoopCursors()
+	if err := x.connection.EndTransaction(commits); err != nil {
+		return err
+	}
+	x.Context.TransactionTime, x.Txn.Cursors = time.Now(), cursors
+	if x.Txn.Start(); chains {
+		if err := x.Txn.SetReadOnly(modes.IsReadOnly); err != nil {
+			return err
+		}
+	}
+	return x.Txn.RunAfterCommit(func() error { return nil })
+}
+
+// WriteNotice sends notice to the client. A job has none, and drops it.
+func (x *Executor) WriteNotice(severity string, notice *pgerror.Error) error {
+	if _, err := x.GetConnection(); err != nil && !x.Txn.Request.IsSingleStatement {
+		return nil
+	}
+	return x.connection.WriteRoutineNotice(severity, notice)
+}
+
+// RunNestedUtility runs st, for which IsPlanned is false, as a nested statement. It returns the rows of SHOW.
+func (x *Executor) RunNestedUtility(st *Statement, variables plan.Variables) (result UtilityResult, err error) {
+	x.Txn.DisableForwarding()
+	err = x.runInNewFrame(builtin.Volatile, &exec.Statement{}, func() (err error) {
+		result, err = x.connection.RunUtility(st, variables)
+		return err
+	})
+	return result, err
+}
+
+// CheckRelationsUnused follows a nested schema change, whose command has changed the relations oids of the catalog.
+func (x *Executor) CheckRelationsUnused(command string, oids []schema.OID) error {
+	for _, oid := range oids {
+		if slices.ContainsFunc(x.outerFrames, func(frame exec.Frame) bool { return frame.UsesRelation(oid) }) {
+			return pgerror.New(pgerrcode.ObjectInUse, `cannot %s "%s" because it is being used by active queries in this session`,
+				strings.Replace(command, "TRUNCATE TABLE", "TRUNCATE", 1), x.Txn.Schema.Catalog.GetTable(oid).Name)
+		}
+	}
+	return nil
+}
+
+// UtilityResult is the outcome of a nested statement that has no plan.
+type UtilityResult struct {
+	// Columns is nil unless the statement returns rows.
+	Columns []exec.Column
+	Rows    [][]types.Value
+}
+
+// IsPlanned reports whether package plan compiles statement.
+func IsPlanned(statement *pg_query.Node) bool {
+	switch statement.Node.(type) {
+	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
+		*pg_query.Node_ExplainStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:
+		return true
+	}
+	return false
+}
