@@ -19,9 +19,6 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// The defaults of COST and ROWS.
-const defaultRoutineCost, defaultRoutineRows = 100, 1000
-
 const maxRoutineParameters = 100
 
 var parameterModes = map[pg_query.FunctionParameterMode]schema.ParameterMode{
@@ -41,10 +38,10 @@ func (s *statement) createRoutine(create *pg_query.CreateFunctionStmt) {
 	routine := &schema.Routine{
 		Object: schema.Object{Name: name.Relname, Owner: s.user}, Namespace: s.resolveCreationNamespace(name.Schemaname).OID,
 		IsProcedure: create.IsProcedure, ReturnsSet: create.ReturnType.GetSetof(),
-		Volatility: "volatile", Parallel: "unsafe", Cost: defaultRoutineCost,
+		Volatility: "volatile", Parallel: "unsafe", Cost: schema.DefaultRoutineCost,
 	}
 	if routine.ReturnsSet {
-		routine.Rows = defaultRoutineRows
+		routine.Rows = schema.DefaultRoutineRows
 	}
 	options := s.applyRoutineOptions(routine, create.Options)
 	for _, node := range create.Parameters {

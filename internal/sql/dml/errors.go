@@ -30,7 +30,7 @@ func formatKey(s *exec.State, owner *schema.Table, columns []schema.IndexColumn,
 		if column := owner.GetColumn(part.Column); column != nil {
 			part.Expression, part.Type = column.Name, column.Type
 		}
-		names[i], texts[i] = part.Expression, formatValue(s, part.Type, values[i])
+		names[i], texts[i] = schema.OmitRoutineQualifiers(part.Expression), formatValue(s, part.Type, values[i])
 	}
 	return fmt.Sprintf("(%s)=(%s)", strings.Join(names, ", "), strings.Join(texts, ", "))
 }

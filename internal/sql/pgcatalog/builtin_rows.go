@@ -71,6 +71,7 @@ func formatArguments(function *builtin.Function) string {
 }
 
 func addProcedures(s *rowSet) {
+	defer addRoutines(s)
 	for _, oid := range slices.Sorted(maps.Keys(getProcedures())) {
 		if function := getProcedure(oid); !strings.Contains(function.Name, ".") {
 			s.add("oid", getClusterOID(s.Catalog, oid), "proname", function.Name, "prosrc", function.Name,
@@ -117,5 +118,3 @@ func addCollations(s *rowSet) {
 }
 
 func addTablespaces(s *rowSet) { s.add("oid", defaultTablespaceOID, "spcname", "pg_default") }
-
-func addLanguages(s *rowSet) { s.add("oid", internalLanguageOID, "lanname", "internal") }

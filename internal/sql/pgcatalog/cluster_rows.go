@@ -84,7 +84,9 @@ func addDefaultPrivileges(s *rowSet) {
 	for _, database := range s.Catalog.ListDatabases() {
 		for i, rule := range database.DefaultGrants {
 			grants := rule.Grants
-			if rule.Namespace == 0 {
+			if rule.Namespace == 0 && rule.Kind == schema.RoutineGrantKind {
+				grants = addOwnerGrant(&schema.Routine{Object: schema.Object{Owner: rule.Creator, Grants: grants}})
+			} else if rule.Namespace == 0 {
 				grants = addOwnerGrant(&schema.Table{
 					Object: schema.Object{Owner: rule.Creator, Grants: grants}, Kind: rule.Kind,
 				})

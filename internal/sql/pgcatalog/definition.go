@@ -102,6 +102,7 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	if len(s.getDatabase().Extensions) > 0 && s.isDumping() {
 		expression = s.qualifyExtensionCalls(expression)
 	}
+	expression = schema.ReplaceRoutineNames(expression, s.formatCalledName)
 	if isPretty || expression == "" || primaryOutline.MatchString(getOutline(expression)) {
 		return expression
 	}

@@ -135,6 +135,6 @@ func (s snapshot) inlineGatewayRegion(expression string) string {
 // without an extension.
 func respellRandomUUIDCalls(expression string) string {
 	return randomUUIDCall.ReplaceAllStringFunc(expression, func(token string) string {
-		return chooseValue(token[len(token)-1] == ')', "gen_random_uuid()", token)
+		return chooseValue(token[len(token)-1] == ')' && len(schema.ListCalledRoutines(token)) == 0, "gen_random_uuid()", token)
 	})
 }

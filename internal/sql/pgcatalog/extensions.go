@@ -49,7 +49,8 @@ func (s snapshot) qualifyExtensionCalls(text string) string {
 	slices.SortFunc(calls, func(a, b *pg_query.FuncCall) int { return cmp.Compare(b.Location, a.Location) })
 	for _, call := range calls {
 		name := call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
-		if namespace := s.findExtensionNamespace(name); namespace != nil && name != "gen_random_uuid" {
+		if namespace := s.findExtensionNamespace(name); namespace != nil && name != "gen_random_uuid" &&
+			schema.ParseRoutineQualifier(call.Funcname[0].GetString_().GetSval()) == 0 {
 			start := int(call.Location) - len(prefix)
 			text = text[:start] + functionName.ReplaceAllLiteralString(text[start:], qualifyName(namespace.Name, name))
 		}

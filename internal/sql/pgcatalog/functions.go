@@ -65,21 +65,6 @@ func defineDefinitionFunctions() {
 	defineInquiry("format_type(oid, int4) text nonstrict", func(s snapshot, arguments []types.Value) any {
 		return chooseValue(arguments[0].IsNull(), "", s.formatType(getOID(arguments[0]), arguments[1]))
 	})
-	for signature, describe := range map[string]func(*builtin.Function) any{
-		"pg_get_function_arguments pg_get_function_identity_arguments(oid) text": func(f *builtin.Function) any {
-			return formatArguments(f)
-		},
-
-		"pg_get_function_result(oid) text": func(f *builtin.Function) any { return f.Result.String() },
-		"pg_function_is_visible(oid) bool": func(*builtin.Function) any { return true },
-	} {
-		defineInquiry(signature, func(s snapshot, arguments []types.Value) any {
-			if function := getProcedure(getFixedOID(s.Catalog, getOID(arguments[0]))); function != nil {
-				return toValue(describe(function))
-			}
-			return types.Null
-		})
-	}
 }
 
 func getViewDefinition(c *builtin.Context, arguments []types.Value) (types.Value, error) {
@@ -211,7 +196,7 @@ func defineAbsentObjectFunctions() {
 	for _, signature := range []string{
 		"pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef " +
 			"pg_get_statisticsobjdef_columns(oid) text",
-		"pg_get_triggerdef pg_get_ruledef(oid, bool) text", "pg_get_function_sqlbody(oid) text",
+		"pg_get_triggerdef pg_get_ruledef(oid, bool) text",
 		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible " +
 			"pg_ts_config_is_visible pg_statistics_obj_is_visible(oid) bool",
 	} {

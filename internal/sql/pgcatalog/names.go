@@ -22,8 +22,8 @@ type contextNames struct{ context *builtin.Context }
 func (n contextNames) LookupObject(t types.Type, name string) (types.OID, error) {
 	s := getUnrecordedSnapshot(n.context)
 	oid, err := s.LookupObject(t, name)
-	// Functions are built in, and every transaction of a database already depends on all of its types.
-	if err != nil || !t.Is(types.RegType) && !t.Is(types.RegProc) {
+	// Built-in functions never change, and every transaction of a database already depends on all of its types.
+	if err != nil || !t.Is(types.RegType) && (!t.Is(types.RegProc) || oid >= schema.FirstUserOID) {
 		s.RecordUse(oid)
 	}
 	return oid, err
@@ -44,6 +44,8 @@ func (s snapshot) LookupObject(t types.Type, text string) (types.OID, error) {
 	}
 	if t.Is(types.RegProcedure) && text == arrayInputName+"(cstring,oid,integer)" {
 		return arrayInputOID, nil
+	} else if t.Is(types.RegProcedure) {
+		return s.lookupRoutine(text)
 	}
 	parts, err := types.SplitQualifiedName(text)
 	if err != nil {
@@ -64,6 +66,9 @@ func (s snapshot) LookupObject(t types.Type, text string) (types.OID, error) {
 		return 0, pgerror.New(pgerrcode.UndefinedObject, `role "%s" does not exist`, name)
 	case types.RegProcOID:
 		oid, err := lookupProcedure(name)
+		if pgerror.GetCode(err) == pgerrcode.UndefinedFunction || parts[1] != "" && parts[1] != catalogNamespace {
+			return s.lookupRoutine(text)
+		}
 		return getClusterOID(s.Catalog, oid), err
 	}
 	return 0, pgerror.Unsupported("input of type %s by name", t)
@@ -126,6 +131,9 @@ func (s snapshot) GetObjectName(t types.Type, oid types.OID) string {
 		named, exists := s.Catalog.GetType(oid)
 		return chooseValue(exists, s.getTypeName(named), "")
 	case types.RegProcOID, types.RegProcedureOID:
+		if routine := s.Catalog.GetRoutine(oid); routine != nil {
+			return chooseValue(t.Is(types.RegProc), s.FormatRoutineName(routine), s.FormatSignature(routine))
+		}
 		if function := getProcedure(getFixedOID(s.Catalog, oid)); function != nil {
 			return function.Name + chooseValue(t.Is(types.RegProc), "", "("+formatArguments(function)+")")
 		}

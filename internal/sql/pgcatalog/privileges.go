@@ -81,7 +81,7 @@ func init() {
 	}
 	for names, objectType := range map[string]types.Type{
 		"has_table_privilege has_sequence_privilege has_any_column_privilege": types.RegClass,
-		"has_type_privilege":   types.RegType,
+		"has_type_privilege": types.RegType, "has_function_privilege": types.RegProcedure,
 		"has_schema_privilege": types.RegNamespace, "has_database_privilege": types.Oid, "pg_has_role": types.RegRole,
 	} {
 		for _, leading := range []string{"text", "oid", "name, text", "name, oid", "oid, text", "oid, oid"} {
@@ -98,7 +98,7 @@ func (s snapshot) resolveArgument(objectType types.Type, v types.Value) (schema.
 	switch {
 	case v.Kind() == types.IntKind:
 		return getOID(v), nil
-	case objectType.Is(types.RegClass) || objectType.Is(types.RegType):
+	case objectType.Is(types.RegClass) || objectType.Is(types.RegType) || objectType.Is(types.RegProcedure):
 		return s.LookupObject(objectType, v.Text())
 	case !objectType.Is(types.Oid):
 		return s.LookupObject(objectType, types.QuoteIdentifier(v.Text()))
@@ -126,7 +126,7 @@ func (s snapshot) checkPrivileges(objectType types.Type, arguments []types.Value
 	if err != nil || descriptor == nil && oid >= schema.FirstUserOID {
 		return types.Null, err
 	}
-	held, grantable := schema.Select|schema.Usage, schema.Privileges(0) // Everyone may read virtual objects.
+	held, grantable := schema.Select|schema.Usage|schema.Execute, schema.Privileges(0) // Everyone may read virtual objects.
 	if descriptor != nil && (!objectType.Is(types.RegType) || schema.IsStandaloneType(descriptor)) {
 		held, grantable = s.Catalog.GetPrivileges(role, descriptor)
 	}

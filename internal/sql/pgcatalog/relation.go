@@ -68,6 +68,7 @@ var rowSources = map[string]func(*rowSet){
 	"check_constraints": addCheckConstraints, "table_privileges": addTablePrivileges,
 	"role_table_grants":   addTablePrivileges,
 	"column_column_usage": addColumnColumnUsage, "constraint_table_usage": addConstraintTableUsage,
+	"routines": addStandardRoutines, "parameters": addStandardParameters,
 	"view_table_usage": addViewTableUsage,
 
 	"domains": addStandardDomains, "domain_constraints": addDomainConstraints, "column_domain_usage": addColumnDomainUsage,

@@ -195,6 +195,7 @@ func addViewRules(s *rowSet) {
 func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
 	s.addTypeDependencies()
+	s.addRoutineDependencies()
 	environment := s.newViewEnvironment()
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
@@ -266,6 +267,9 @@ func (s *rowSet) addDescription(catalog string, oid schema.OID, comment string, 
 }
 
 func addDescriptions(s *rowSet) {
+	for _, routine := range s.listRoutines() {
+		s.addDescription("pg_proc", routine.OID, routine.Comment)
+	}
 	for _, extension := range s.getDatabase().Extensions {
 		s.addDescription("pg_extension", extension.OID, extension.Comment)
 	}

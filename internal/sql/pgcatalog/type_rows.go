@@ -112,8 +112,9 @@ func (s *rowSet) addTypeDependency(catalog string, oid schema.OID, column kv.Col
 	}
 }
 
-// addCastDependencies calls addTypeDependency for the types that text, a stored expression or query, names.
-func (s *rowSet) addCastDependencies(catalog string, oid schema.OID, text string) {
+// addTextDependencies calls addTypeDependency for the types that text, a stored expression or query, names.
+func (s *rowSet) addTextDependencies(catalog string, oid schema.OID, text string) {
+	s.addCallDependencies(catalog, oid, text)
 	if !strings.Contains(text, ".") {
 		return
 	}
@@ -145,18 +146,18 @@ func (s *rowSet) addTypeDependencies() {
 			s.addTypeDependency("pg_class", relation.OID, column.ID, column.Type)
 		}
 		for _, check := range relation.Checks {
-			s.addCastDependencies("pg_constraint", check.OID, check.Expression)
+			s.addTextDependencies("pg_constraint", check.OID, check.Expression)
 		}
-		s.addCastDependencies("pg_rewrite", relation.OID, relation.Query)
+		s.addTextDependencies("pg_rewrite", relation.OID, relation.Query)
 	}
 	s.visitColumnDefaults(func(oid schema.OID, _ *schema.Table, _ kv.ColumnID, expression string) {
-		s.addCastDependencies("pg_attrdef", oid, expression)
+		s.addTextDependencies("pg_attrdef", oid, expression)
 	})
 	for _, u := range s.listDomains() {
 		s.addTypeDependency("pg_type", u.OID, 0, u.Domain.BaseType)
-		s.addCastDependencies("pg_type", u.OID, u.Domain.Default)
+		s.addTextDependencies("pg_type", u.OID, u.Domain.Default)
 		for _, check := range u.Domain.Checks {
-			s.addCastDependencies("pg_constraint", check.OID, check.Expression)
+			s.addTextDependencies("pg_constraint", check.OID, check.Expression)
 		}
 	}
 }

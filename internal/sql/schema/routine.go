@@ -35,6 +35,9 @@ type Routine struct {
 	Program atomic.Value `json:"-"`
 }
 
+// The defaults of COST and ROWS, which the planner ignores.
+const DefaultRoutineCost, DefaultRoutineRows = 100, 1000
+
 // The languages of routines.
 const (
 	SQLLanguage        = "sql"
@@ -238,8 +241,8 @@ func ParseRoutineQualifier(text string) OID {
 	return 0
 }
 
-// ReplaceRoutineNames returns the stored text with the result of format in place of each name of a routine.
-func ReplaceRoutineNames(text string, format func(OID) string) string {
+// ReplaceRoutineNames returns the stored text with the result of format in place of each qualified name of a routine.
+func ReplaceRoutineNames(text string, format func(oid OID, name string) string) string {
 	if !strings.Contains(text, routineQualifierPrefix) {
 		return text
 	}
@@ -247,17 +250,22 @@ func ReplaceRoutineNames(text string, format func(OID) string) string {
 	tokens, end := parse.ListTokens(text), 0
 	for i := 0; i+3 < len(tokens); i++ {
 		if oid := ParseRoutineQualifier(tokens[i].Name); oid != 0 && tokens[i+1].Is(".") && tokens[i+3].Is("(") {
-			replaced.WriteString(text[end:tokens[i].Start] + format(oid))
+			replaced.WriteString(text[end:tokens[i].Start] + format(oid, tokens[i+2].Text))
 			end = tokens[i+2].GetEnd()
 		}
 	}
 	return replaced.String() + text[end:]
 }
 
+// OmitRoutineQualifiers returns the stored text as messages show it.
+func OmitRoutineQualifiers(text string) string {
+	return ReplaceRoutineNames(text, func(_ OID, name string) string { return name })
+}
+
 // ListCalledRoutines returns the routines that the stored texts name.
 func ListCalledRoutines(texts ...string) (oids []OID) {
 	for _, text := range texts {
-		ReplaceRoutineNames(text, func(oid OID) string {
+		ReplaceRoutineNames(text, func(oid OID, _ string) string {
 			oids = append(oids, oid)
 			return ""
 		})

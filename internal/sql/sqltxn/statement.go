@@ -104,11 +104,11 @@ func (t *Transaction) IsDumping() bool {
 // effect outside the kv.Txn.
 func (t *Transaction) RunSilentStatement(start StatementStart, body func() error) error {
 	if t.execution.Depth > 0 { // Only the outermost statement can restart.
-if err := t.BeginStatement(start); err != nil {
-return err
-}
-return body()
-}
+		if err := t.BeginStatement(start); err != nil {
+			return err
+		}
+		return body()
+	}
 	err := kv.ErrRestartStatement
 	for i := 0; i < maxStatementRestarts && errors.Is(err, kv.ErrRestartStatement); i++ {
 		if err = t.BeginStatement(start); err == nil {

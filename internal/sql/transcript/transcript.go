@@ -173,9 +173,10 @@ func expandMacros(statement, localityClause string) string {
 // noticesKey names the lines of the pending notices in pgconn.PgConn.CustomData.
 const noticesKey = "notices"
 
-// reconnectWithNotices returns a further connection, which keeps the notices of RAISE for runStatement.
+// reconnectWithNotices replaces original by a connection that keeps the notices of RAISE for runStatement.
 func reconnectWithNotices(t *testing.T, original *pgx.Conn) *pgx.Conn {
 	config := original.Config()
+	original.Close(t.Context())
 	config.OnNotice = func(connection *pgconn.PgConn, notice *pgconn.Notice) {
 		if position, _, _ := strings.Cut(notice.Where, "\n"); strings.HasSuffix(position, " at RAISE") {
 			lines, _ := connection.CustomData()[noticesKey].([]string)

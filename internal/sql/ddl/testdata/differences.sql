@@ -33,8 +33,8 @@ CREATE POLICY visible ON t USING (true);
 --> ERROR 0A000: CREATE POLICY is not supported
 GRANT SELECT (id) ON t TO PUBLIC;
 --> ERROR 0A000: a column privilege is not supported
-DROP FUNCTION f;
---> ERROR 0A000: object type FUNCTION is not supported
+DROP AGGREGATE f(int);
+--> ERROR 0A000: object type AGGREGATE is not supported
 INSERT INTO v VALUES (1);
 --> ERROR 0A000: INSERT on view "v" is not supported
 CREATE OR REPLACE VIEW v AS SELECT id FROM v;
