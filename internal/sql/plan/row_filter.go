@@ -55,6 +55,6 @@ func (t *tableSource) convertConjuncts(conditions []exec.Expr) *exec.RowFilter {
 func isEvaluableInAdvance(expression exec.Expr) bool {
 	return exec.IsStatementConstant(expression) && !exec.Contains(expression, func(part exec.Expr) bool {
 		call, isCall := part.(*exec.Call)
-		return isCall && call.Function.Effects != 0
+		return isCall && call.Function.IsRoutine
 	})
 }

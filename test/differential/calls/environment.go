@@ -30,6 +30,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/extensions.sql", "gen_random_bytes gen_salt uuid_generate_v1 uuid_generate_v1mc"},
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
+	{"TestScripts/catalog.sql", "has_function_privilege pg_get_functiondef"},
 	{"TestScripts/row_security.sql", "row_security_active"},
 	{"TestListenerThatLagsIsDisconnected", "pg_listening_channels pg_notification_queue_usage pg_notify"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
