@@ -172,6 +172,7 @@ func (e *RegionEditor) checkNextPage(
 			pgerror.Raise(errChangedTable)
 		}
 		environment, execution := m.newRootContext(ctx, session, txn, catalog, pass.relation)
+		defer execution.Host.RestrictTo(pass.relation.Owner)()
 		checker = pgerror.Must(dml.NewIntegrityChecker(environment, execution, pass.relation))
 		scans[0] = kv.Scan{Span: pass.span, Limit: integrityPageRows}
 		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))

@@ -113,7 +113,7 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 }
 
 // fillRow replaces NULL in the hidden columns of row. A backfill runs in the session of the schema change.
-func (b *batch) fillRow(row []types.Value) (err error) {
+func (b *batch) fillRow(row []types.Value) error {
 	s, r := b.state, b.rebuild
 	if len(r.fills) == 0 {
 		return nil
@@ -125,12 +125,12 @@ func (b *batch) fillRow(row []types.Value) (err error) {
 		replacement.Session, replacement.sequences = session, s.Sequences
 		s.Session = &replacement
 	}
-	for _, f := range r.fills {
-		if row[f.ordinal].IsNull() {
-			if row[f.ordinal], err = f.generate(s); err != nil {
-				return err
+	return b.runAsAuthor(func() (err error) {
+		for i := 0; i < len(r.fills) && err == nil; i++ {
+			if f := r.fills[i]; row[f.ordinal].IsNull() {
+				row[f.ordinal], err = f.generate(s)
 			}
 		}
-	}
-	return nil
+		return err
+	})
 }

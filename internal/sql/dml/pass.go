@@ -12,7 +12,8 @@ import (
 type RowReader func(options kv.ReadOptions, visit func(kv.Pair) error) error
 
 // Backfill applies source.Change to rows. It is idempotent. It
-// reads only the columns that the change needs, so it does not conflict with updates of others.
+// reads only the columns that the change needs, so it does not conflict with updates of others. Index expressions,
+// checks and generated columns are evaluated as the table's owner, whoever has started the change.
 func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Table, rows RowReader) error {
 	scope := plan.NewScope(environment)
 	w, err := getWriter(scope, source)
@@ -21,6 +22,7 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 	}
 	b := new(rowWriter).attach(w.getBatch(scope.NewState(c)))
 	b.isBackfill, w.writesNewRows = true, true
+	defer c.Host.RestrictTo(source.Owner)()
 	decoder, lock := w.layout.Primary().NewDecoder(w.rebuild.readOrdinals), kv.NoLock
 	if len(w.rebuild.fills) > 0 {
 		decoder, lock = w.layout.Primary().NewFullDecoder(), kv.LockWait

@@ -165,6 +165,15 @@ func (r *rebuild) enterEnvironment(s *exec.State) (previous types.Env) {
 	return previous
 }
 
+// runAsAuthor calls evaluate for expressions of the schema change itself. A backfill evaluates those as the role that
+// has written them.
+func (b *batch) runAsAuthor(evaluate func() error) error {
+	if b.isBackfill {
+		defer b.state.Host.SetActingUser(b.state.Host.SetActingUser(b.table.Change.User))
+	}
+	return evaluate()
+}
+
 // rebuildMemory spares a rebuilt row allocations of its own. The arenas are never reset.
 type rebuildMemory struct {
 	row     []types.Value
@@ -201,7 +210,7 @@ func (b *batch) buildTargetEntries(
 	clear(converted)
 	copy(b.getSlots(s, b.firstSlot), row)
 	sessionEnvironment := b.rebuild.enterEnvironment(s)
-	err = applyAssignments(s, b.rebuild.conversions, converted)
+	err = b.runAsAuthor(func() error { return applyAssignments(s, b.rebuild.conversions, converted) })
 	s.Env = sessionEnvironment
 	if err == nil && isNew {
 		err = target.checkRow(s, converted, b.isBackfill)

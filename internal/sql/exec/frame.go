@@ -71,6 +71,9 @@ type Host interface {
 	ReadSequence(relation *schema.Table) (table.SequencePosition, error)
 	// SetActingUser makes user the current_user of all expressions. Zero stands for the user of the settings.
 	SetActingUser(user schema.OID) (previous schema.OID)
+	// RestrictTo is SetActingUser until the call of restore, which also undoes all changes of settings. It keeps the
+	// functions that user has put into a table from using or changing the session of a more privileged role.
+	RestrictTo(user schema.OID) (restore func())
 	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
 	// or else kv.GlobalHome.
 	GuessHome(index *table.Index, key []byte) kv.RegionID

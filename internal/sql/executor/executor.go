@@ -22,7 +22,6 @@ import (
 	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/tablestats"
@@ -87,7 +86,7 @@ func New(node *Node, connection Connection) *Executor {
 	x := &Executor{node: node, connection: connection}
 	c := &x.Context
 	x.Txn = sqltxn.New(&node.Node, connection, c, &x.Settings)
-	x.Txn.Locks = new(sessionlock.Holder)
+	x.Txn.Locks = sqltxn.NoLocks{}
 	c.Session, c.Host = &functionSession{x, &x.Txn.Sequences, connection}, planHost{x}
 	c.Cluster, c.Names = node.Cluster, pgcatalog.NewNames(&c.Context)
 	if node.CreateTemporaryFile != nil {

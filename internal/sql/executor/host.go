@@ -29,6 +29,14 @@ func (h planHost) SetActingUser(user schema.OID) (previous schema.OID) {
 	return previous
 }
 
+func (h planHost) RestrictTo(user schema.OID) (restore func()) {
+	previous, values, committed := h.SetActingUser(user), h.Settings.Values, h.Settings.Committed
+	return func() {
+		h.Settings.Replace(values, committed)
+		h.SetActingUser(previous)
+	}
+}
+
 // GuessHome uses a bounded-stale read, which waits for no closed timestamp.
 func (h planHost) GuessHome(index *table.Index, key []byte) kv.RegionID {
 	txn := h.node.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})

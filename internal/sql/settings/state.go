@@ -36,7 +36,7 @@ type State struct {
 	// Values are in force. Committed lacks the effects of SET LOCAL, and Startup is what RESET restores.
 	*Values
 	Committed, Startup *Values
-	// ActingUser, unless zero, replaces the user of Values during a referential action.
+	// ActingUser, unless zero, replaces the user of Values: in a referential action, a backfill or a SECURITY DEFINER routine.
 	ActingUser schema.OID
 
 	onChange func(*Values)

@@ -25,6 +25,19 @@ type LockHolder interface {
 	ReleaseRetainedLocks()
 }
 
+// NoLocks is the LockHolder of a job's batch, which only its snapshot and the schema version protect.
+type NoLocks struct{}
+
+func (NoLocks) UseTable(context.Context, sessionlock.Lock, sessionlock.Options) (bool, error) {
+	return false, nil
+}
+func (NoLocks) CheckBeforeCommit(context.Context, kv.Txn, kv.StatementOptions) error { return nil }
+func (NoLocks) HasGrants() bool                                                      { return false }
+func (NoLocks) CountTransactionLocks() int                                           { return 0 }
+func (NoLocks) ReleaseAfter(int)                                                     {}
+func (NoLocks) ReleaseTableUsesAfter(int)                                            {}
+func (NoLocks) ReleaseRetainedLocks()                                                {}
+
 // NewLockOptions returns how the running statement waits for a table or advisory lock.
 func (t *Transaction) NewLockOptions(noWait bool) sessionlock.Options {
 	options := sessionlock.Options{StatementOptions: t.NewStatementOptions(0), NoWait: noWait}
