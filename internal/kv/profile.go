@@ -47,9 +47,8 @@ type StatementProfile struct {
 	HasWaited atomic.Bool
 	// UncontendedHolds predicts that the statement's escrow updates meet no exact lock.
 	UncontendedHolds Predictor
-	// RepeatedScan predicts that a later statement scans the span of this one's first scan again, and RelockedScan
-	// that it does so with exclusive locks.
-	RepeatedScan, RelockedScan Predictor
+	// RepeatedScan predicts that a later statement scans the span of this one's first scan again, without locks.
+	RepeatedScan Predictor
 	// RepeatedColumns is the ColumnSet of the latest such scan.
 	RepeatedColumns atomic.Uint64
 	// presenceScore rises when the statement finds a key that it would have inserted.

@@ -54,6 +54,16 @@ The gain in CPU, 1 to 3%, is within the spread of the runs.
 
 A follower of an idle group is up to 100 ms behind. So at 10 checkouts a second, the shops that do not read their stock still requested most holds.
 
+## Two wrong choices, and their fixes
+
+**A value up to 100 ms old decided the deferral.** After an acknowledged `SET n = 0` or `DELETE`, a new block got `UPDATE 1`, and `40001` at its `COMMIT`.
+That broke the promise of freshness. An earlier read of the transaction was no better, since it had not named the counter.
+The value now comes from an S26 read that names the hold's columns, and starts with the `UPDATE`. A row with a write in flight is refused by the follower, and gets a real hold.
+
+**The first scan took the `DELETE`'s locks.** A plain `SELECT` in an idle block then blocked writers, `NOWAIT` and `SKIP LOCKED`. A lock that yields does not help:
+the `DELETE` must make it firm before it answers, which is the request that it was meant to save. Revoking it through its gateway would make `SKIP LOCKED` wait.
+These locks are removed, so `standard`, `warehouse` and `storefront` take 6, 5 and 6 round trips. The results above predate both fixes.
+
 ## Cost elsewhere
 
 In `TestMixedCartsAtAHighRate`, the 114 cross-region checkouts that lock exactly had 8 retries instead of none, and the p99 of their refusals rose from 568 to 875 ms.

@@ -349,8 +349,5 @@ func (t *transaction) sendNotice(notice protocol.Finish) {
 	if len(notice.Groups) == 0 {
 		return
 	}
-	if !notice.KeepLocks {
-		t.session.scans.discardPages()
-	}
 	t.gateway.router.SendFinish(notice)
 }

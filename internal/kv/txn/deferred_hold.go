@@ -1,14 +1,11 @@
 package txn
 
 import (
-	"bytes"
 	"context"
 	"hash/maphash"
 	"slices"
 	"sync/atomic"
-	"time"
 
-	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -16,18 +13,14 @@ import (
 	"regionsql/internal/kv/router"
 )
 
-// An escrow update in the gateway's region sends its leader no request if a recent value of the row allows it by a
-// wide margin, and its statement has lately met no exact lock. The hold is then deferred: the prepare takes it and
+// An escrow update in the gateway's region sends its leader no request if a fresh read of the row at a follower (S26)
+// allows it by a wide margin, and its statement has lately met no exact lock. The hold is then deferred: the prepare takes it and
 // checks its conditions, as for a hold that the leader has dropped (S7). If they are false, the commit fails with 40001.
 //
 // The margin grows with the gateway's open deferred holds on the row. So when a row runs out, a gateway has deferred
 // at most one hold for every deferralMargin updates that ran beside them. journal/design/deferred-holds.md has the alternatives.
 const (
 	deferralMargin = 1024
-	// maxRecentRowAge bounds the age of the value that decides a deferral.
-	maxRecentRowAge = 100 * time.Millisecond
-	// These bound the rows that a transaction keeps from its reads.
-	maxRecentRows, maxRecentRowBytes = 64, 512
 	// maxDeferredHolds bounds the reads that a prepare has to make.
 	maxDeferredHolds = 128
 )
@@ -47,34 +40,15 @@ type deferredHold struct {
 	profile *kv.StatementProfile
 }
 
-// recentRow is a row as an unlocked read has returned it. Its columns outside that read may lack undecided commits.
-type recentRow struct {
-	kv.Pair
-	readAt hlc.Timestamp
-}
-
 // deferralState belongs to a session, and describes its current transaction.
-type deferralState struct {
-	holds     []deferredHold
-	rows      []recentRow
-	rowMemory arena.Arena[byte]
-}
+type deferralState struct{ holds []deferredHold }
 
 // endTransaction follows the outcome of the transaction.
 func (d *deferralState) endTransaction() {
 	for _, hold := range d.holds {
 		hold.count.Add(-1)
 	}
-	d.holds, d.rows = recycleSlice(d.holds), recycleSlice(d.rows)
-	d.rowMemory.Reset()
-}
-
-// maybeKeepRecentRow keeps the result of a read of key for a later escrow update.
-func (t *transaction) maybeKeepRecentRow(source *readCall, key []byte, row kv.Row) {
-	d := &t.session.deferral
-	if !t.options.ReadOnly && source.Home == t.gateway.host.Region && len(d.rows) < maxRecentRows && len(row) <= maxRecentRowBytes {
-		d.rows = append(d.rows, recentRow{kv.Pair{Key: key, Row: d.rowMemory.Clone(row)}, source.Response.Timestamp})
-	}
+	d.holds = recycleSlice(d.holds)
 }
 
 // maybeDeferHold gives hold the response of a grant, and sets its isDeferred, if the prepare can take it instead.
@@ -83,7 +57,7 @@ func (t *transaction) maybeDeferHold(ctx context.Context, hold *escrowCall) erro
 		return nil
 	}
 	write, now := &hold.write, t.gateway.host.Clock.Now()
-	row, err := t.readRecentRow(ctx, write, now)
+	row, err := t.readRowAtFollower(ctx, hold, now)
 	if row == nil || len(row) > kv.MaxEscrowRowBytes {
 		return err
 	}
@@ -116,28 +90,28 @@ func (t *transaction) mayDeferHold(hold *escrowCall) bool {
 	return false
 }
 
-// readRecentRow returns a value of the row of write that costs no call to another zone, or nil.
-func (t *transaction) readRecentRow(ctx context.Context, write *protocol.Write, now hlc.Timestamp) (kv.Row, error) {
-	d, oldest := &t.session.deferral, now.Add(-maxRecentRowAge)
-	for _, recent := range slices.Backward(d.rows) {
-		if recent.readAt >= oldest && bytes.Equal(recent.Key, write.Key) {
-			return recent.Row, nil
-		}
-	}
-	group := t.gateway.router.RouteKey(write.Key)
+// readRowAtFollower returns the row of hold from a follower on this node or in its zone, or nil. The row reflects every
+// commit that was acknowledged before now (S26), and the columns of hold have not changed since the snapshot.
+func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, now hlc.Timestamp) (kv.Row, error) {
+	host, group := t.gateway.host, t.gateway.router.RouteKey(hold.write.Key)
 	voter := t.gateway.router.FindZoneFollower(group)
 	if voter == 0 {
 		return nil, nil
 	}
-	// The read names no counter, so it does not move below the undecided updates of a hot row.
-	c := newReadCall(&protocol.ReadRequest{Group: group, Columns: kv.Existence, Timestamp: now, OldestTimestamp: oldest, Txn: t.id})
+	c := newReadCall(&protocol.ReadRequest{
+		Group: group, Columns: kv.Existence | hold.write.Hold.GetColumns() | protocol.GetConditionColumns(hold.thresholds),
+		Timestamp: now, UncertaintyLimit: host.Clock.GetUncertaintyLimit(), MaySkipPrepares: true, Txn: t.id,
+	})
 	defer c.release()
-	c.Group, c.Home, c.read.Keys = group, t.gateway.host.Region, append(c.read.Keys, write.Key)
-	if c.IsLocalOnly = voter == t.gateway.host.Node; !c.IsLocalOnly {
+	if !c.read.SuitsFollower() || host.Clock.Check() != nil || !t.gateway.isClockConfirmed(now) {
+		return nil, nil
+	}
+	c.Group, c.Home, c.read.Keys = group, host.Region, append(c.read.Keys, hold.write.Key)
+	if c.IsLocalOnly = voter == host.Node; !c.IsLocalOnly {
 		c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{voter}}
 	}
 	err := t.calls.RunCalls(ctx, []*call{&c.call}, router.CallOptions{Retry: router.RetryNever})
-	if err != nil || c.Response.Status != protocol.OK {
+	if err != nil || c.Response.Status != protocol.OK || c.Response.LastChange > t.snapshot.timestamp {
 		return nil, err
 	}
 	return c.Response.Rows[0], nil

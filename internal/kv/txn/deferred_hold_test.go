@@ -20,6 +20,13 @@ func trainPredictor(predictor *kv.Predictor) {
 
 // beginDeferring starts a transaction on node 3, which follows group A, with a statement that defers its holds.
 func (c *testCluster) beginDeferring() *client {
+	c.logs[groupA].grantLease()
+	return c.beginUnderCurrentLease()
+}
+
+// beginUnderCurrentLease is beginDeferring without a new follower lease. The scripted log does not wait for a lease's
+// holder, so a commit since the last grant acts as one that is concurrent with the transaction.
+func (c *testCluster) beginUnderCurrentLease() *client {
 	profile := new(kv.StatementProfile)
 	trainPredictor(&profile.UncontendedHolds)
 	return c.beginWithProfile(3, profile)
@@ -64,12 +71,41 @@ func TestHoldIsDeferredOnlyOnAPlentifulRow(t *testing.T) {
 	}
 }
 
-func TestLaggingFollowerDecidesNoDeferral(t *testing.T) {
+func TestS26DeferralSeesEveryAcknowledgedCommit(t *testing.T) {
+	for name, emptyRow := range map[string]func(*client){
+		"zeroed":      func(writer *client) { writer.put(deferredKey, 0) },
+		"deleted":     func(writer *client) { writer.put(deferredKey, absent) },
+		"decremented": func(writer *client) { writer.reserve(deferredKey, deepStock) },
+	} {
+		for _, isFollowerStalled := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, isFollowerStalled), func(t *testing.T) {
+				runWithDeepStock(t, func(c *testCluster) {
+					earlierBuyer := c.beginDeferring()
+					c.expectCode(earlierBuyer.Get(c.Context(), [][]byte{deferredKey}, kv.ReadOptions{}, make([]kv.Row, 1)), "")
+					c.logs[groupA].setStalled(isFollowerStalled, 3)
+					writer := c.begin(1)
+					emptyRow(writer)
+					writer.commit()
+					expectEqual(c, "result", c.beginDeferring().reserve(deferredKey, 1), kv.EscrowNoRow)
+					if name == "decremented" { // The other writes conflict with the earlier read.
+						expectEqual(c, "result after a read of the row", earlierBuyer.reserve(deferredKey, 1), kv.EscrowNoRow)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestHoldIsNotDeferredOnARowThatHasChangedSinceTheSnapshot(t *testing.T) {
 	runWithDeepStock(t, func(c *testCluster) {
-		c.logs[groupA].setStalled(true, 3)
-		c.begin(1).put(deferredKey, 0).commit()
-		time.Sleep(150 * time.Millisecond)
-		expectEqual(c, "result", c.beginDeferring().reserve(deferredKey, 1), kv.EscrowNoRow)
+		buyer := c.beginDeferring()
+		buyer.ReadTimestamp()
+		time.Sleep(time.Second)
+		c.begin(1).put(deferredKey, 2*deepStock).commit()
+		time.Sleep(closeInterval)
+		c.logs[groupA].grantLease()
+		buyer.reserve(deferredKey, 1)
+		expectEqual(c, "lock count", c.countLocks(1), 1)
 	})
 }
 
@@ -82,10 +118,11 @@ func TestS7DeferredConditionIsValidated(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeepStock(t, func(c *testCluster) {
+				c.logs[groupA].grantLease()
 				c.logs[groupA].setStalled(true, 3)
 				c.begin(1).put(deferredKey, 0).commit()
 				time.Sleep(closeInterval)
-				buyer := c.beginDeferring()
+				buyer := c.beginUnderCurrentLease()
 				expectEqual(c, "result", buyer.reserve(deferredKey, 1), kv.EscrowApplied)
 				c.logs[groupA].setStalled(false, 3)
 				continueTransaction(buyer)
@@ -154,7 +191,7 @@ func (c *client) checkOut(profiles *[3]kv.StatementProfile, cart kv.Span, stockK
 	c.commit()
 }
 
-func TestCheckoutMakesFourCallsWhateverItsSize(t *testing.T) {
+func TestCheckoutMakesFiveCallsWhateverItsSize(t *testing.T) {
 	for _, lineCount := range []int{1, 12} {
 		runCluster(t, nil, func(c *testCluster) {
 			const roundTrip = 2 * time.Millisecond
@@ -174,13 +211,14 @@ func TestCheckoutMakesFourCallsWhateverItsSize(t *testing.T) {
 				}
 				shopper.commit()
 				time.Sleep(closeInterval)
+				c.logs[groupA].grantLease()
 				elapsed := measureDuration(func() {
 					c.begin(3).checkOut(&profiles, cartSpan, stockKeys, newKey(partitionB, fmt.Sprint("order", order)))
 				})
 				callCounts = append(callCounts, int(elapsed/roundTrip))
 			}
 			expectEqual(c, "calls before the statements have learned", callCounts[1], lineCount+5)
-			expectEqual(c, "calls afterwards", callCounts[kv.MinPredictorHits], 4)
+			expectEqual(c, "calls afterwards", callCounts[kv.MinPredictorHits], 5)
 			expectEqual(c, "stock", c.read(2, stockKeys[0]), int64(deepStock-len(callCounts)))
 		})
 	}
@@ -199,10 +237,11 @@ func TestReadFailsIfTheDeferredConditionOfItsRowIsFalse(t *testing.T) {
 		for stock, expectedCode := range map[int64]string{0: "40001", 1: ""} {
 			t.Run(fmt.Sprint(name, stock), func(t *testing.T) {
 				runWithDeepStock(t, func(c *testCluster) {
+					c.logs[groupA].grantLease()
 					c.logs[groupA].setStalled(true, 3)
 					c.begin(1).put(deferredKey, stock).commit()
 					time.Sleep(closeInterval)
-					buyer := c.beginDeferring()
+					buyer := c.beginUnderCurrentLease()
 					expectEqual(c, "result", buyer.reserve(deferredKey, 1), kv.EscrowApplied)
 					c.logs[groupA].setStalled(false, 3)
 					c.expectCode(readRow(buyer), expectedCode)

@@ -18,7 +18,7 @@ import (
 // addReadLocks makes the tracked read c take the locks that its statement has learned, or that a retry needs.
 func (t *transaction) addReadLocks(c *readCall) {
 	read := &c.read
-	hasOwnPolicy := c.hasOptionalLocks || read.LockRows == kv.LockSkipLocked || read.LockShared
+	hasOwnPolicy := read.LockRows == kv.LockSkipLocked || read.LockShared
 	if hasOwnPolicy || t.snapshot.isStale() || !t.mayLockOptionally(c.Home) {
 		return
 	}

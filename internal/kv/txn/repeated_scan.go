@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
@@ -11,10 +10,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// Many blocks read a few rows by a scan, and later update or delete the same ones. The first statement learns that
-// (kv.StatementProfile). It then keeps its page, and takes the exclusive locks of the second early, which needs no call.
-//
-// An early lock is optional (optional_lock.go), and never waits: if a row is locked, the scan runs again without it.
+// Many blocks scan the same few rows twice. The first statement learns that (kv.StatementProfile), and keeps its page,
+// which answers the second without a call. A scan that locks always asks the leader.
 
 const (
 	maxRecordedScans = 4
@@ -29,9 +26,7 @@ type recordedScan struct {
 	keptAt, readAt hlc.Timestamp
 	pairs          []kv.Pair
 	columns        kv.ColumnSet
-	isLocked       bool
-	// isRepeated and isRelocked say what later scans of the span have asked for.
-	isRepeated, isRelocked bool
+	isRepeated     bool
 }
 
 // scanHistory belongs to a session, and describes its current transaction.
@@ -50,13 +45,6 @@ func (h *scanHistory) findScan(span kv.Span, isReverse bool) *recordedScan {
 	return nil
 }
 
-// discardPages follows the release of locks.
-func (h *scanHistory) discardPages() {
-	for i := range h.scans {
-		h.scans[i].keptAt = 0
-	}
-}
-
 // endTransaction trains the profiles. Unless isComplete is set, the transaction may have ended before its second scans.
 func (h *scanHistory) endTransaction(isComplete bool) {
 	for i := range h.scans {
@@ -65,14 +53,6 @@ func (h *scanHistory) endTransaction(isComplete bool) {
 			scan.profile.RepeatedScan.RecordHit()
 		} else if isComplete {
 			scan.profile.RepeatedScan.RecordMiss()
-		}
-		switch {
-		case scan.isRelocked:
-			scan.profile.RelockedScan.RecordHit()
-		case isComplete && scan.isLocked:
-			scan.profile.RelockedScan.RecordCostlyMiss()
-		case isComplete:
-			scan.profile.RelockedScan.RecordMiss()
 		}
 	}
 	h.scans = recycleSlice(h.scans)
@@ -83,7 +63,8 @@ func (h *scanHistory) endTransaction(isComplete bool) {
 func (t *transaction) isRepeatable(scans []kv.Scan, options kv.ReadOptions) bool {
 	switch {
 	case t.locks.requirement == kv.OptimisticLocks || t.options.ReadOnly || t.retry.isRetry() || t.retry.locksReads:
-	case len(scans) != 1 || scans[0].Done || scans[0].Span.IsEmpty() || options.LockShared || options.Predicate != "":
+	case len(scans) != 1 || scans[0].Done || scans[0].Span.IsEmpty() || options.Predicate != "":
+	case options.Lock != kv.NoLock || options.LockShared:
 	case t.snapshot.state != snapshotFresh || t.snapshot.wasRefreshed || t.activeView != nil || t.isBulk():
 	default:
 		start := scans[0].Span.Start
@@ -96,13 +77,13 @@ func (t *transaction) isRepeatable(scans []kv.Scan, options kv.ReadOptions) bool
 func (t *transaction) runRepeatableScan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
 	history, profile := &t.session.scans, t.statement.Profile
 	if first := history.findScan(scans[0].Span, scans[0].Reverse); first != nil {
-		first.isRepeated, first.isRelocked = true, first.isRelocked || options.Lock == kv.LockWait
+		first.isRepeated = true
 		if t.tryReusePage(first, &scans[0], options) {
 			return nil
 		}
 		return t.scanAtReplicas(ctx, scans, options, nil)
 	}
-	isPlainRead := options.Lock == kv.NoLock && !options.IsUntracked && !options.SkipsOptionalLocks
+	isPlainRead := !options.IsUntracked && !options.SkipsOptionalLocks
 	if !isPlainRead || t.statement.hasRecordedScan || len(history.scans) == maxRecordedScans || !t.hasOnlyRead() {
 		return t.scanAtReplicas(ctx, scans, options, nil)
 	}
@@ -112,34 +93,13 @@ func (t *transaction) runRepeatableScan(ctx context.Context, scans []kv.Scan, op
 		return err
 	}
 	if !scans[0].Done {
-		profile.RelockedScan.RecordMiss()
 		return nil
 	}
-	if recorded.isLocked || profile.RepeatedScan.IsConfident() {
+	if profile.RepeatedScan.IsConfident() {
 		t.keepPage(&recorded, scans[0].Pairs)
 	}
 	history.scans = append(history.scans, recorded)
 	return nil
-}
-
-// anticipateRepetition adds to c, the call of a scan that will be recorded, what a later statement will ask for.
-func (t *transaction) anticipateRepetition(c *readCall) {
-	switch profile := t.statement.Profile; {
-	case profile.RelockedScan.IsConfident() && !t.isGlobalTxn() && t.mayLockOptionally(c.Home):
-		c.read.LockRows, c.read.Columns, c.hasOptionalLocks = kv.LockNoWait, kv.AllColumns, true
-	case profile.RepeatedScan.IsConfident():
-		c.read.Columns |= kv.ColumnSet(profile.RepeatedColumns.Load())
-	}
-}
-
-// hasEarlyLockFailed reports whether batch must run again, which it then does without the locks of anticipateRepetition.
-func (t *transaction) hasEarlyLockFailed(batch *readBatch) bool {
-	isBlocked := func(c *readCall) bool { return c.hasOptionalLocks && c.Response.Status == protocol.Blocked }
-	if !slices.ContainsFunc(batch.calls, isBlocked) {
-		return false
-	}
-	t.statement.Profile.RelockedScan.RecordMiss()
-	return true
 }
 
 // keepPage keeps pairs, which no write of the transaction has changed.
@@ -149,24 +109,18 @@ func (t *transaction) keepPage(recorded *recordedScan, pairs []kv.Pair) {
 		if byteCount += len(pair.Key) + len(pair.Row); byteCount > maxKeptPageBytes {
 			return
 		}
-		if !recorded.isLocked { // Only then can the pair lie in kv.ReadOptions.Memory.
-			pair = kv.Pair{Key: t.session.copyBytes(pair.Key), Row: t.session.copyBytes(pair.Row)}
-		}
-		kept = append(kept, pair)
+		kept = append(kept, kv.Pair{Key: t.session.copyBytes(pair.Key), Row: t.session.copyBytes(pair.Row)})
 	}
 	recorded.pairs, recorded.keptAt = kept, t.snapshot.timestamp
 }
 
 // tryReusePage reports whether it has answered scan from the page of first.
 func (t *transaction) tryReusePage(first *recordedScan, scan *kv.Scan, options kv.ReadOptions) bool {
-	columns, needsLocks := options.Columns|kv.Existence, options.Lock != kv.NoLock
-	if needsLocks {
-		columns = kv.AllColumns
-	}
-	if !needsLocks && first.profile.RepeatedColumns.Load() != uint64(columns) {
+	columns := options.Columns | kv.Existence
+	if first.profile.RepeatedColumns.Load() != uint64(columns) {
 		first.profile.RepeatedColumns.Store(uint64(columns))
 	}
-	if first.keptAt != t.snapshot.timestamp || columns&^first.columns != 0 || needsLocks && !first.isLocked {
+	if first.keptAt != t.snapshot.timestamp || columns&^first.columns != 0 {
 		return false
 	}
 	cursor := first.cursor
@@ -179,13 +133,6 @@ func (t *transaction) tryReusePage(first *recordedScan, scan *kv.Scan, options k
 	scan.Pairs, scan.Done = append(scan.Pairs[:0], page.Pairs...), true
 	if !options.IsUntracked {
 		t.addRepeatedRead(protocol.Read{Span: cursor.Span, Columns: columns, Timestamp: first.readAt})
-	}
-	if needsLocks {
-		t.locks.hasRequested = true
-		t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = cursor.Span.Start, false
-		if t.locks.areRequired {
-			t.locks.addRequiredLock(cursor.Span, first.readAt)
-		}
 	}
 	return true
 }

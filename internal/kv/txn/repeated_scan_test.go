@@ -29,10 +29,9 @@ func (c *client) scanKeys(span kv.Span, options kv.ReadOptions) (keys [][]byte) 
 	return keys
 }
 
-// beginWithEarlyLock starts a block whose first statement has scanned cartSpan, and has learned to lock it.
-func (c *testCluster) beginWithEarlyLock() *client {
+// beginWithKeptPage starts a block whose first statement has scanned cartSpan, and has learned to keep its page.
+func (c *testCluster) beginWithKeptPage() *client {
 	shopper := c.beginWithProfile(3, new(kv.StatementProfile))
-	trainPredictor(&shopper.options.Profile.RelockedScan)
 	trainPredictor(&shopper.options.Profile.RepeatedScan)
 	shopper.options.Profile.RepeatedColumns.Store(uint64(kv.AllColumns))
 	shopper.options.Locks = kv.LocksAfterHolds
@@ -49,33 +48,23 @@ func runWithCart(t *testing.T, test func(*testCluster)) {
 	})
 }
 
-func TestEarlyLockNeverWaitsAndALaterScanStillLocks(t *testing.T) {
+func TestOnlyTheLockingScanOfARepeatedSpanLocks(t *testing.T) {
 	runWithCart(t, func(c *testCluster) {
-		holder := c.begin(1).put(firstCartKey, 2)
-		shopper := c.beginWithEarlyLock()
-		holder.Rollback()
+		shopper := c.beginWithKeptPage()
+		expectEqual(c, "lock count after the first scan", c.countLocks(2), 0)
 		shopper.scanKeys(cartSpan, kv.ReadOptions{Lock: kv.LockWait})
-		_, err := holder.beginNext().tryGet(firstCartKey, kv.ReadOptions{Lock: kv.LockNoWait})
+		_, err := c.begin(1).tryGet(firstCartKey, kv.ReadOptions{Lock: kv.LockNoWait})
 		c.expectCode(err, "55P03")
 		shopper.commit()
 	})
 }
 
-func TestUnusedEarlyLockIsUnlearned(t *testing.T) {
-	runWithCart(t, func(c *testCluster) {
-		shopper := c.beginWithEarlyLock()
-		expectEqual(c, "lock count", c.countLocks(2), 1)
-		shopper.Rollback()
-		time.Sleep(closeInterval)
-		shopper.beginNext().scanKeys(cartSpan, kv.ReadOptions{})
-		expectEqual(c, "lock count of the next block", c.countLocks(2), 0)
-	})
-}
-
 func TestReusedPageShowsOwnWrites(t *testing.T) {
 	runWithCart(t, func(c *testCluster) {
-		shopper := c.beginWithEarlyLock().put(firstCartKey, absent).put(secondCartKey, 1)
-		keys := shopper.scanKeys(cartSpan, kv.ReadOptions{Lock: kv.LockWait})
+		c.setRoundTrip(3, 2, zoneRoundTrip)
+		shopper := c.beginWithKeptPage().put(firstCartKey, absent).put(secondCartKey, 1)
+		var keys [][]byte
+		expectEqual(c, "duration", measureDuration(func() { keys = shopper.scanKeys(cartSpan, kv.ReadOptions{}) }), 0)
 		if len(keys) != 1 || string(keys[0]) != string(secondCartKey) {
 			c.Errorf("keys %q, expected only %q", keys, secondCartKey)
 		}
@@ -83,17 +72,10 @@ func TestReusedPageShowsOwnWrites(t *testing.T) {
 }
 
 func TestS7ReusedPageIsValidated(t *testing.T) {
-	for name, interfere := range map[string]func(*testCluster){
-		"inserted row": func(c *testCluster) { c.begin(1).put(secondCartKey, 1).commit() },
-		"lost lock":    func(c *testCluster) { c.logs[groupB].changeLeader(1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithCart(t, func(c *testCluster) {
-				shopper := c.beginWithEarlyLock()
-				c.expectCode(shopper.Delete(shopper.scanKeys(cartSpan, kv.ReadOptions{Lock: kv.LockWait})[0]), "")
-				interfere(c)
-				c.expectCode(shopper.tryCommit(), "40001")
-			})
-		})
-	}
+	runWithCart(t, func(c *testCluster) {
+		shopper := c.beginWithKeptPage()
+		shopper.put(shopper.scanKeys(cartSpan, kv.ReadOptions{})[0], absent)
+		c.begin(1).put(secondCartKey, 1).commit()
+		c.expectCode(shopper.tryCommit(), "40001")
+	})
 }
