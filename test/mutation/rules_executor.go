@@ -9,6 +9,8 @@ var executorMutations = []mutation{
 	{"sql/executor", "TestNestedStatements", "sql/executor/nested.go",
 		"defer c.Txn.SetVisibleWrites(c.Txn.SetVisibleWrites(c.Txn.Savepoint()))", "c.Txn.SetVisibleWrites(c.Txn.Savepoint())"},
 	{"sql/executor", "TestNestedStatements", "sql/executor/nested.go", "x.Context.FlushWrites()", "error(nil)"},
+	{"sql/routine", "TestScripts", "sql/dml/pass.go", "RestrictTo(source.Owner)", "RestrictTo(0)"},
+	{"sql/routine", "TestScripts", "sql/executor/host.go", "h.Settings.Replace(values, committed)", "_, _ = values, committed"},
 	{"sql/executor", "TestNestedConflictRetriesTheOuterStatement", "sql/executor/nested.go",
 		"hasCode && !isConflict && !pgerror.IsRetryable(err) && ", "(hasCode || isConflict || err != nil) && "},
 }

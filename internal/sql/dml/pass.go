@@ -22,7 +22,9 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 	}
 	b := new(rowWriter).attach(w.getBatch(scope.NewState(c)))
 	b.isBackfill, w.writesNewRows = true, true
-	defer c.Host.RestrictTo(source.Owner)()
+	if c.Host != nil {
+		defer c.Host.RestrictTo(source.Owner)()
+	}
 	decoder, lock := w.layout.Primary().NewDecoder(w.rebuild.readOrdinals), kv.NoLock
 	if len(w.rebuild.fills) > 0 {
 		decoder, lock = w.layout.Primary().NewFullDecoder(), kv.LockWait

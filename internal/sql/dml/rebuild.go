@@ -168,7 +168,7 @@ func (r *rebuild) enterEnvironment(s *exec.State) (previous types.Env) {
 // runAsAuthor calls evaluate for expressions of the schema change itself. A backfill evaluates those as the role that
 // has written them.
 func (b *batch) runAsAuthor(evaluate func() error) error {
-	if b.isBackfill {
+	if b.isBackfill && b.state.Host != nil {
 		defer b.state.Host.SetActingUser(b.state.Host.SetActingUser(b.table.Change.User))
 	}
 	return evaluate()
