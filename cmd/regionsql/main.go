@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newStartCommand(), newInitCommand(), newNodeCommand(), newJobCommand(), newRegionCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newUpgradeCommand())
 	root.AddCommand(newSimCommand())
 	root.AddCommand(newCertCommand())
 	root.AddCommand(newWorkloadCommand())

@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 )
 
@@ -198,6 +199,8 @@ type Txn interface {
 	// GetSchemaVersion is a cached read of SchemaVersionKey, own writes included; 0 if absent.
 	// Call it after each BeginStatement: a restart may change the result.
 	GetSchemaVersion(ctx context.Context) (int64, error)
+	// GetClusterVersion returns the active version, as far as this node knows. It never decreases.
+	GetClusterVersion() clusterversion.Version
 	// Get reads keys, in any order and of any homes, into rows, with one parallel request per
 	// group. An absent key yields nil. With a lock, absent keys are locked too.
 	Get(ctx context.Context, keys [][]byte, options ReadOptions, rows []Row) error

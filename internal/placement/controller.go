@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
@@ -69,6 +70,9 @@ type Config struct {
 	Store       kv.Store
 	Host        *host.Host
 	Replication *replication.Manager
+	// Release and Versions describe the node's binary.
+	Release  string
+	Versions clusterversion.Range
 	// AlignSplitKey shortens a routing key to one that separates no colocated rows. It returns nil
 	// if no table uses the key's keyspace.
 	AlignSplitKey func(ctx context.Context, routingKey []byte) ([]byte, error)
@@ -98,6 +102,7 @@ func NewController(config Config) *Controller {
 	c.Host.Transport.Handle(protocol.MethodGetPlacementReport, c.serveReport)
 	c.Host.Transport.Handle(protocol.MethodNotifyHandOver, c.receiveHandOver)
 	c.Host.Transport.Handle(protocol.MethodWeighKeys, c.enqueueKeysCall)
+	c.Host.Transport.Handle(protocol.MethodGetVersions, c.serveVersions)
 	return c
 }
 

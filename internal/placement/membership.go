@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
@@ -13,9 +14,9 @@ import (
 
 // AdmitNode records a node that has started and returns its identifier. A node without one takes
 // the identifier of its region's member at the same address, whose disk it has replaced, or else a
-// new one. A drain that was requested before startTime ends.
+// new one. A drain that was requested before startTime ends. supported is the range of the node's binary.
 func (c *Controller) AdmitNode(
-	ctx context.Context, started topology.Node, startTime hlc.Timestamp,
+	ctx context.Context, started topology.Node, startTime hlc.Timestamp, supported clusterversion.Range,
 ) (id kv.NodeID, err error) {
 	// Concurrent admissions would all compete for the same next identifier.
 	select {
@@ -25,6 +26,9 @@ func (c *Controller) AdmitNode(
 		return 0, context.Cause(ctx)
 	}
 	err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		if err := checkAdmissibleVersions(view, supported); err != nil {
+			return nil, err
+		}
 		known := findMember(view, started)
 		if known == nil {
 			return nil, newUnknownNodeError(started.ID)
@@ -39,6 +43,9 @@ func (c *Controller) AdmitNode(
 		node.Address, node.Zone = started.Address, started.Zone
 		if endsDrain {
 			node.State = topology.Active
+		}
+		if view.Nodes[id] == nil {
+			return []topology.Record{node, view.EditClusterVersion()}, nil // It conflicts with FinalizeUpgrade (S40).
 		}
 		return []topology.Record{node}, nil
 	})

@@ -12,6 +12,7 @@ import (
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/certs"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
@@ -46,6 +47,8 @@ type Config struct {
 	MaxConnections  int
 	Version         string
 	Placement       placement.Policy
+	// ClusterVersions defaults to clusterversion.Supported.
+	ClusterVersions clusterversion.Range
 	// StandbyMemoryBytes is that of host.Config.
 	StandbyMemoryBytes int
 	// TransactionMemoryBytes is txn.Config.MemoryBudgetBytes.
@@ -71,6 +74,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.Region, c.Zone = cmp.Or(c.Region, DefaultRegion), cmp.Or(c.Zone, DefaultZone)
+	c.ClusterVersions = cmp.Or(c.ClusterVersions, clusterversion.Supported)
 	c.Clock = cmp.Or(c.Clock, hlc.NewClock(DefaultMaxClockOffset))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.LogMarker = cmp.Or(c.LogMarker, new(replication.LogMarker))

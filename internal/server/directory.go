@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/storage"
@@ -30,14 +31,10 @@ const (
 // membershipFiles are two copies of format version (1 byte) | membership | CRC-32 (4).
 var membershipFiles = []string{"membership", "membership.copy"}
 
-// A node saves its membership, and with it directoryFormatVersion, before it opens the store or the log.
-// So the version covers their contents too. Version 2 added log commands and stored descriptors of bulk runs.
-// Version 3 added assignments to the deltas in the log. Version 4 added timestamp ceilings to the log,
-// and commit records to regional logs. Version 5 added witnesses, standbys and the export frontier.
-const (
-	directoryFormatVersion       = 5
-	oldestDirectoryFormatVersion = 1
-)
+// The format version is the required cluster version, which a node saves before it opens the store or the log. So it
+// covers their contents too. Versions below clusterversion.First are those of earlier releases: 2 added log commands
+// and stored descriptors of bulk runs, 3 assignments to the deltas in the log, and 4 timestamp ceilings and regional
+// commit records.
 
 // membership is what a node needs to find its cluster before any log is readable.
 type membership struct {
@@ -91,12 +88,15 @@ func (c *Config) loadMembership() (*membership, error) {
 		if !hasValidChecksum(data) {
 			continue
 		}
-		if data[0] < oldestDirectoryFormatVersion || data[0] > directoryFormatVersion {
-			return nil, fmt.Errorf("the data directory %q has format version %d; this release reads versions %d to %d",
-				c.DataDirectory, data[0], oldestDirectoryFormatVersion, directoryFormatVersion)
+		owner := fmt.Sprintf("the data directory %q", c.DataDirectory)
+		if err := c.ClusterVersions.CheckSupport(owner, max(clusterversion.Version(data[0]), clusterversion.First)); err != nil {
+			return nil, err
 		}
 		member := &membership{loadedVersion: data[0]}
-		return member, codec.Decode(data[1:len(data)-crc32.Size], member)
+		if err := codec.Decode(data[1:len(data)-crc32.Size], member); err != nil {
+			return nil, err
+		}
+		return member, member.view.GetClusterVersion().CheckSupport(owner, c.ClusterVersions)
 	}
 	for _, name := range []string{storeDirectory, logDirectory} {
 		if _, err := c.FS.Stat(c.getPath(name)); err == nil {
@@ -107,8 +107,13 @@ func (c *Config) loadMembership() (*membership, error) {
 	return nil, nil
 }
 
+// saveMembership leaves the directory as it is if the binary does not support the cluster version of member.
 func (c *Config) saveMembership(member *membership) error {
-	data := appendChecksum(codec.Append([]byte{directoryFormatVersion}, member))
+	version := member.view.GetClusterVersion()
+	if err := version.CheckSupport("the cluster", c.ClusterVersions); err != nil {
+		return refusedError{err}
+	}
+	data := appendChecksum(codec.Append([]byte{byte(version.Required)}, member))
 	for _, name := range membershipFiles {
 		if err := replaceFile(c.FS, c.getPath(name), data); err != nil {
 			return err

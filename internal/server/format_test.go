@@ -31,7 +31,7 @@ func TestDataDirectoryOfUnknownVersionIsRefused(t *testing.T) {
 		cluster.ReplaceDisk(1, disk)
 		cluster.Restart(1)
 		synctest.Wait()
-		if err := cluster.KillAndGetError(1); err == nil || !strings.Contains(err.Error(), "has format version 200; this release reads version") {
+		if err := cluster.KillAndGetError(1); err == nil || !strings.Contains(err.Error(), "has cluster version 200, but the node's binary supports only version") {
 			t.Errorf("the node stopped with %v, expected an error that names both versions", err)
 		}
 		if _, err := disk.Stat(servertest.DataDirectory + "/store"); !errors.Is(err, os.ErrNotExist) {

@@ -15,6 +15,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -49,6 +50,8 @@ type InitConfig struct {
 	// Network defaults to TCP. TLS is nil for insecure nodes.
 	Network transport.Network
 	TLS     *tls.Config
+	// Versions defaults to clusterversion.Supported.
+	Versions clusterversion.Range
 }
 
 // Initialize forms a cluster of started nodes. It waits for them until ctx ends.
@@ -57,6 +60,7 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 	if voterCount != 3 && voterCount != 5 {
 		return nil, fmt.Errorf("the number of voters is %d, but must be 3 or 5", voterCount)
 	}
+	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
 	endpoint := transport.New(transport.Config{
 		Clock: hlc.NewClock(DefaultMaxClockOffset), Network: config.Network, TLS: config.TLS,
 		Logger: slog.New(slog.DiscardHandler),
@@ -69,6 +73,10 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 	view, err := planCluster(nodes, config.Regions, voterCount)
 	if err != nil {
 		return nil, err
+	}
+	if version := view.GetClusterVersion().Active; version < config.Versions.Oldest || version > config.Versions.Latest {
+		return nil, fmt.Errorf("the nodes have cluster version %d, but this binary supports only %v; run init with theirs",
+			version, config.Versions)
 	}
 	if view, err = placement.AddInitialExportPolicies(view, config.ExportSettings); err != nil {
 		return nil, err
@@ -145,7 +153,21 @@ func planCluster(nodes []*nodeDescription, regions []string, voterCount int) (*t
 		return nil, fmt.Errorf("the nodes are in %d regions, but a cluster has 1 to %d",
 			len(regions), topology.MaxRegionCount)
 	}
-	return placement.BuildInitialTopology(regions, voterCount, records), nil
+	version, err := chooseInitialVersion(nodes)
+	return placement.BuildInitialTopology(regions, voterCount, records).Merge(version), err
+}
+
+// chooseInitialVersion returns the latest cluster version that all nodes support.
+func chooseInitialVersion(nodes []*nodeDescription) (*topology.ClusterVersion, error) {
+	oldest := slices.MinFunc(nodes, func(a, b *nodeDescription) int { return cmp.Compare(a.versions.Latest, b.versions.Latest) })
+	version := &topology.ClusterVersion{Active: oldest.versions.Latest, Required: oldest.versions.Latest}
+	for _, node := range nodes {
+		if !node.versions.Overlaps(oldest.versions) {
+			return version, fmt.Errorf("the node at %s supports cluster %v, but that at %s only %v",
+				node.address, node.versions, oldest.address, oldest.versions)
+		}
+	}
+	return version, nil
 }
 
 func distributeMemberships(ctx context.Context, endpoint *transport.Transport, view *topology.Topology) error {

@@ -29,7 +29,7 @@ const (
 func (n *instance) describeNode() *nodeDescription {
 	description := &nodeDescription{
 		region: n.Region, zone: n.Zone, address: n.AdvertiseAddress, run: n.run,
-		maxClockOffset: n.Clock.ConfiguredMaxOffset(), joinAddresses: n.JoinAddresses,
+		maxClockOffset: n.Clock.ConfiguredMaxOffset(), joinAddresses: n.JoinAddresses, versions: n.ClusterVersions,
 		// The clock may have started below the time of a drain of the previous run (S24).
 		startTime: max(n.startTime, n.Clock.GetFloor()),
 	}
@@ -89,9 +89,15 @@ func (n *instance) adoptMembership(member *membership) error {
 		cluster: member.cluster, node: member.node,
 		registry: placement.NewRegistry(&member.view), isBootstrapPending: member.isBootstrapPending,
 	})
-	n.transport.SetIdentity(member.getTransportCluster(), member.node)
+	n.configureTransport(member)
 	close(n.joined)
 	return nil
+}
+
+// configureTransport follows the saveMembership of member, so the transport's required version is durable (S40).
+func (n *instance) configureTransport(member *membership) {
+	n.transport.RequireVersion(member.view.GetClusterVersion().Required)
+	n.transport.SetIdentity(member.getTransportCluster(), member.node)
 }
 
 // announceUntilAdmitted reports this start to some ready node. The reply gives a new or wiped node
@@ -165,7 +171,10 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := n.checkNewAddress(ctx, started); err != nil {
 			return err
 		}
-		member.node, err = running.placement.AdmitNode(ctx, *record, started.startTime)
+		member.node, err = running.placement.AdmitNode(ctx, *record, started.startTime, started.versions)
+		if errors.Is(err, placement.ErrUnsupportedVersion) {
+			return refusedError{err}
+		}
 		member.cluster, member.view = self.cluster, *self.registry.Get()
 		return err
 	})

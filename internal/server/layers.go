@@ -221,6 +221,7 @@ func (n *instance) openGateway(self *identity, l *layers) {
 	policy.MeasureDisk = n.measureDisk
 	l.placement = placement.NewController(placement.Config{
 		Policy: policy, Registry: self.registry, Store: l.gateway, Host: l.host, Replication: l.replication,
+		Release: n.Version, Versions: n.ClusterVersions,
 		AlignSplitKey: admin.NewSplitKeyAligner(l.gateway),
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -43,7 +44,8 @@ type nodeDescription struct {
 	// fenceTime is the Time of the node's topology.Topology.GetGlobalFence.
 	fenceTime hlc.Timestamp
 	// run tells apart two processes that claim one address or identifier.
-	run uint64
+	run      uint64
+	versions clusterversion.Range
 }
 
 func (d *nodeDescription) Code(c *codec.Codec) {
@@ -57,6 +59,7 @@ func (d *nodeDescription) Code(c *codec.Codec) {
 	codec.Int(c, &d.fenceTime)
 	codec.Uint(c, &d.run)
 	codec.Slice(c, &d.joinAddresses, codec.String)
+	d.versions.Code(c)
 }
 
 type catalogRequest struct{ rootPassword string }

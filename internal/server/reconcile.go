@@ -106,7 +106,7 @@ func (n *instance) applyTopology(self *identity, l *layers) error {
 	if err := n.saveMembership(member); err != nil {
 		return err
 	}
-	n.transport.SetIdentity(member.getTransportCluster(), member.node)
+	n.configureTransport(member)
 	err := l.replication.SetTopology(view)
 	if errors.Is(err, replication.ErrStopped) {
 		return nil // The node is stopping already, cleanly or for a storage error.

@@ -37,6 +37,8 @@ func codeRecord(c *codec.Codec, record *Record) {
 		*record = new(ExportPolicy)
 	case kind == kindRecoveryPoint:
 		*record = new(RecoveryPoint)
+	case kind == kindClusterVersion:
+		*record = new(ClusterVersion)
 	default:
 		c.Fail()
 		*record = new(Node)

@@ -11,8 +11,8 @@ import (
 	"regionsql/internal/kv"
 )
 
-// Record is a *Node, *Group, *Partition, *Region, *GroupFence, *ExportPolicy or *RecoveryPoint: one row of
-// kv.TopologyKeyspace.
+// Record is a *Node, *Group, *Partition, *Region, *GroupFence, *ExportPolicy, *RecoveryPoint or *ClusterVersion:
+// one row of kv.TopologyKeyspace.
 //
 // Each change raises a record's version by one, and no record is ever deleted, so views from any
 // sources combine by keeping the higher version. The records that a cluster is initialized with
@@ -37,6 +37,7 @@ const (
 	kindGroup
 	kindExportPolicy
 	kindRecoveryPoint
+	kindClusterVersion
 )
 
 const recordColumn kv.ColumnID = 1
@@ -89,6 +90,7 @@ func (t *Topology) Merge(records ...Record) *Topology {
 		fences:           maps.Collect(maps.All(t.fences)),
 		exportPolicies:   maps.Collect(maps.All(t.exportPolicies)),
 		recoveryPoints:   maps.Collect(maps.All(t.recoveryPoints)),
+		clusterVersion:   t.clusterVersion,
 	}
 	changed := false
 	for _, record := range records {
@@ -123,6 +125,9 @@ func (t *Topology) ListRecords() (records []Record) {
 	}
 	for _, point := range t.recoveryPoints {
 		records = append(records, point)
+	}
+	if t.clusterVersion != nil {
+		records = append(records, t.clusterVersion)
 	}
 	return records
 }

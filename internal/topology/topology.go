@@ -33,6 +33,7 @@ type Topology struct {
 	fences           map[kv.GroupID]*GroupFence
 	exportPolicies   map[kv.RegionID]*ExportPolicy
 	recoveryPoints   map[kv.GroupID]*RecoveryPoint
+	clusterVersion   *ClusterVersion
 }
 
 // NodeState is the operator's intent for a node.

@@ -12,12 +12,14 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 )
 
 const (
 	protocolMagic = "RSQL"
-	// protocolVersion covers the framing and the payload of every method.
+	// protocolVersion is that of the handshake and the framing, which all cluster versions share. Releases before
+	// 0.4.0 have lower ones.
 	protocolVersion  = 5
 	handshakeTimeout = 3 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
@@ -33,6 +35,7 @@ type hello struct {
 	MaxOffset time.Duration
 	// Sequence orders the dials of one Incarnation of the sender's transport.
 	Incarnation, Sequence uint64
+	Versions              clusterversion.Range
 }
 
 func (h *hello) Code(c *codec.Codec) {
@@ -43,15 +46,21 @@ func (h *hello) Code(c *codec.Codec) {
 	codec.Int(c, &h.MaxOffset)
 	codec.Uint(c, &h.Incarnation)
 	codec.Uint(c, &h.Sequence)
+	h.Versions.Code(c)
 }
 
 // helloReply accepts the connection if Refusal is empty.
-type helloReply struct{ Refusal string }
+type helloReply struct {
+	Refusal  string
+	Versions clusterversion.Range
+}
 
-func (r *helloReply) Code(c *codec.Codec) { codec.String(c, &r.Refusal) }
+func (r *helloReply) Code(c *codec.Codec) {
+	codec.String(c, &r.Refusal)
+	r.Versions.Code(c)
+}
 
-// writeHandshake writes the magic, the 16-bit version and length, and message. Only the encoding
-// of message may differ between versions.
+// writeHandshake writes the magic, the 16-bit protocolVersion and length, and message.
 func writeHandshake(writer io.Writer, message codec.Message) error {
 	body := codec.Append(nil, message)
 	data := binary.LittleEndian.AppendUint16([]byte(protocolMagic), protocolVersion)
@@ -103,7 +112,7 @@ func (t *Transport) dial(ctx context.Context, address string, helloMessage hello
 		return nil, 0, err
 	}
 	s := newStream(connection)
-	s.cluster = helloMessage.Cluster
+	s.cluster, helloMessage.Versions = helloMessage.Cluster, t.getVersions()
 	var start time.Time
 	err = runHandshake(ctx, s, func() error {
 		if err := t.startClientTLS(s, address); err != nil {
@@ -115,6 +124,7 @@ func (t *Transport) dial(ctx context.Context, address string, helloMessage hello
 		}
 		var reply helloReply
 		if err := readHandshake(s, &reply); err != nil || reply.Refusal == "" {
+			s.peerVersions = reply.Versions
 			return err
 		}
 		return fmt.Errorf("%s refused the connection: %s", address, reply.Refusal)
@@ -169,14 +179,14 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		if err != nil {
 			return errors.Join(err, writeHandshake(s, &helloReply{Refusal: err.Error()}))
 		}
-		return writeHandshake(s, &helloReply{})
+		return writeHandshake(s, &helloReply{Versions: t.getVersions()})
 	})
 	cancel()
 	if err != nil {
 		t.config.Logger.Debug("refused a connection", "address", connection.RemoteAddr(), "error", err)
 		return
 	}
-	s.cluster = helloMessage.Cluster
+	s.cluster, s.peerVersions = helloMessage.Cluster, helloMessage.Versions
 	c := t.newConnection(helloMessage.From)
 	c.isPaced = helloMessage.Class.isPaced()
 	c.attach(s)
@@ -199,6 +209,20 @@ func (t *Transport) checkHello(helloMessage hello) error {
 		return fmt.Errorf("the node has id %d, not %d", local.node, helloMessage.To)
 	case helloMessage.MaxOffset != maxOffset:
 		return fmt.Errorf("the node runs with --max-clock-offset %v, not %v", maxOffset, helloMessage.MaxOffset)
+	}
+	return t.checkPeerVersions(helloMessage.From, helloMessage.Versions)
+}
+
+// getVersions returns the cluster versions at which this node can work with a peer.
+func (t *Transport) getVersions() clusterversion.Range {
+	versions := t.config.Versions
+	versions.Oldest = max(versions.Oldest, clusterversion.Version(t.requiredVersion.Load()))
+	return versions
+}
+
+func (t *Transport) checkPeerVersions(peer kv.NodeID, peerVersions clusterversion.Range) error {
+	if versions := t.getVersions(); !versions.Overlaps(peerVersions) {
+		return fmt.Errorf("node %d accepts cluster %v, but node %d only %v", t.identity.Load().node, versions, peer, peerVersions)
 	}
 	return nil
 }

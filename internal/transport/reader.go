@@ -20,16 +20,19 @@ func (c *connection) readFrames() {
 	if c.remote != 0 {
 		c.transport.openConnections.Store(c, nil)
 		defer c.transport.openConnections.Delete(c)
-		c.closeIfForeign() // SetIdentity may have run since the handshake.
+		c.closeIfForeign() // SetIdentity or RequireVersion may have run since the handshake.
 	}
 	c.reads.reader = c.stream
 	c.transport.config.Scheduler.RunTask(c.deliverFrames)
 }
 
-// closeIfForeign closes a connection to a member of the cluster that this node has left (S21).
+// closeIfForeign closes a connection to a member of the cluster that this node has left (S21), or to one whose
+// binary lacks the required version (S40).
 func (c *connection) closeIfForeign() {
 	if c.stream.cluster != c.transport.identity.Load().cluster {
 		c.close(errOtherCluster)
+	} else if err := c.transport.checkPeerVersions(c.remote, c.stream.peerVersions); err != nil {
+		c.close(err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/transport/socket"
 )
 
@@ -12,8 +13,9 @@ import (
 type stream struct {
 	net.Conn // socket, or a TLS connection on top of it
 	socket   *backlogSocket
-	// cluster is that of the handshake.
-	cluster string
+	// cluster and peerVersions are those of the handshake.
+	cluster      string
+	peerVersions clusterversion.Range
 }
 
 func newStream(connection net.Conn) *stream {

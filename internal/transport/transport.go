@@ -13,6 +13,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,6 +28,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -92,6 +94,8 @@ type Config struct {
 	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration
 	Logger          *slog.Logger
+	// Versions defaults to clusterversion.Supported.
+	Versions clusterversion.Range
 }
 
 type identity struct {
@@ -116,6 +120,9 @@ type Transport struct {
 	loopback        loopbackQueue
 	latency         latencyMonitor
 	openConnections sync.Map // the established connections between members, as keys
+
+	// enforcedVersion follows requiredVersion once no connection to an older peer is open.
+	requiredVersion, enforcedVersion atomic.Uint32
 
 	incarnation uint64
 	dialCount   atomic.Uint64
@@ -146,6 +153,7 @@ func New(config Config) *Transport {
 	if config.Clock == nil {
 		config.Clock = hlc.NewClock(0)
 	}
+	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
 	t := &Transport{
 		config:        config,
 		incarnation:   rand.Uint64(),
@@ -175,6 +183,22 @@ func (t *Transport) GetScheduler() *eventloop.Scheduler { return t.config.Schedu
 // SetIdentity makes the transport a member of cluster. It keeps and accepts only peers of the same cluster.
 func (t *Transport) SetIdentity(cluster string, node kv.NodeID) {
 	t.identity.Store(&identity{cluster, node})
+	t.closeForeignConnections()
+}
+
+// RequireVersion makes the transport keep and accept only peers that support version. Calls must not be concurrent.
+func (t *Transport) RequireVersion(version clusterversion.Version) {
+	t.requiredVersion.Store(uint32(version))
+	t.closeForeignConnections()
+	t.enforcedVersion.Store(uint32(version))
+}
+
+// GetRequiredVersion returns the argument of the last call of RequireVersion that has returned.
+func (t *Transport) GetRequiredVersion() clusterversion.Version {
+	return clusterversion.Version(t.enforcedVersion.Load())
+}
+
+func (t *Transport) closeForeignConnections() {
 	for open := range t.openConnections.Range {
 		open.(*connection).closeIfForeign()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -477,3 +478,7 @@ func (t *transaction) Rollback() {
 
 // PredictCommit implements kv.Txn. The store has one commit protocol.
 func (t *transaction) PredictCommit() kv.CommitKind { return kv.LocalCommit }
+
+func (*transaction) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Supported.Latest
+}

@@ -93,6 +93,8 @@ const (
 	MethodWeighKeys
 	// MethodRecover runs one step of package recovery.
 	MethodRecover
+	// MethodGetVersions returns a placementpb.VersionReport.
+	MethodGetVersions
 	placementMethodLimit
 )
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -120,4 +121,9 @@ func (t *transaction) isCachedSchemaCurrent() bool {
 	}
 	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot.timestamp)
 	return validThrough == t.snapshot.timestamp
+}
+
+// GetClusterVersion implements kv.Txn.
+func (t *transaction) GetClusterVersion() clusterversion.Version {
+	return t.gateway.host.GetTopology().GetClusterVersion().Active
 }

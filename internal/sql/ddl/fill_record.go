@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/dml"
@@ -71,7 +72,7 @@ func readFills(ctx context.Context, txn kv.Txn) FillHistory {
 		fill, fields := &Fill{Key: pair.Key}, pair.Row.Fields()
 		history[string(pair.Key)] = fill
 		fields.Next()
-		return json.Unmarshal(fields.Bytes, fill)
+		return codec.DecodeJSON(fields.Bytes, fill)
 	}))
 	return history
 }

@@ -112,6 +112,9 @@ func (e *Editor) Save(txn kv.Txn) error {
 			return err
 		}
 	}
+	if err := e.getHeader().checkFieldsActive(txn); err != nil {
+		return err
+	}
 	if err := txn.Put(getDescriptorKey(headerOID), e.getHeader().encode(), kv.AllColumns); err != nil {
 		return err
 	}
@@ -122,8 +125,11 @@ func (e *Editor) newVersionRow() kv.Row { return kv.NewRow(nil).AppendInt(versio
 
 func (e *Editor) saveDescriptor(txn kv.Txn, oid OID) error {
 	if descriptor := e.descriptors[oid]; descriptor != nil {
-		row := newDocument(descriptor).encode().AppendInt(writerColumn, e.Version)
-		return txn.Put(getDescriptorKey(oid), row, kv.AllColumns)
+		stored := newDocument(descriptor)
+		if err := stored.checkFieldsActive(txn); err != nil {
+			return err
+		}
+		return txn.Put(getDescriptorKey(oid), stored.encode().AppendInt(writerColumn, e.Version), kv.AllColumns)
 	}
 	return txn.Delete(getDescriptorKey(oid))
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 )
 
@@ -96,6 +98,19 @@ func (d document) encode() kv.Row {
 	return kv.NewRow(nil).AppendInt(formatColumn, descriptorFormat).AppendBytes(documentColumn, text)
 }
 
+// checkFieldsActive refuses a document that the binary of an older node could not decode.
+func (d document) checkFieldsActive(txn kv.Txn) error {
+	active := txn.GetClusterVersion()
+	field, version := clusterversion.FindInactiveField(d, active)
+	if field == "" {
+		return nil
+	}
+	err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+		"this schema change needs cluster version %d for the field %s, but version %d is active", version, field, active)
+	err.Hint = "Upgrade all nodes, and run regionsql upgrade finalize."
+	return err
+}
+
 func decodeDocument(row kv.Row) (document, error) {
 	var decoded document
 	fields := row.Fields()
@@ -104,8 +119,8 @@ func decodeDocument(row kv.Row) (document, error) {
 			fields.Int, descriptorFormat)
 	}
 	fields.Next()
-	if err := json.Unmarshal(fields.Bytes, &decoded); err != nil {
-		return decoded, pgerror.New(pgerrcode.DataCorrupted, "descriptor is malformed: %v", err)
+	if err := codec.DecodeJSON(fields.Bytes, &decoded); err != nil {
+		return decoded, pgerror.New(pgerrcode.DataCorrupted, "descriptor is malformed or of a newer release: %v", err)
 	}
 	return decoded, nil
 }
@@ -136,7 +151,7 @@ func (c *Catalog) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON is the inverse of MarshalJSON.
 func (c *Catalog) UnmarshalJSON(text []byte) error {
 	var documents []document
-	if err := json.Unmarshal(text, &documents); err != nil {
+	if err := codec.DecodeJSON(text, &documents); err != nil {
 		return err
 	}
 	*c = *newCatalog()

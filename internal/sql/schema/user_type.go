@@ -1,10 +1,9 @@
 package schema
 
 import (
-	"encoding/json"
-
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
@@ -40,7 +39,7 @@ func NewTypeGrants() []Grant { return []Grant{{Grantee: PublicRole, Privileges: 
 // UnmarshalJSON gives a type without HasGrants those of a new one.
 func (u *UserType) UnmarshalJSON(data []byte) error {
 	type storedType UserType
-	err := json.Unmarshal(data, (*storedType)(u))
+	err := codec.DecodeJSON(data, (*storedType)(u))
 	if !u.HasGrants {
 		u.Grants, u.HasGrants = NewTypeGrants(), true
 	}

@@ -1,8 +1,9 @@
 package types
 
 import (
-	"encoding/json"
 	"slices"
+
+	"regionsql/internal/base/codec"
 )
 
 // Class tells the kinds of user-defined type apart.
@@ -64,7 +65,7 @@ func (d Definition) NewType() Type {
 // UnmarshalJSON also derives the fields that are not stored.
 func (t *Type) UnmarshalJSON(data []byte) error {
 	type storedType Type
-	err := json.Unmarshal(data, (*storedType)(t))
+	err := codec.DecodeJSON(data, (*storedType)(t))
 	if t.Definition != nil {
 		derived := t.Definition.NewType()
 		t.Record, t.Definition = derived.Record, derived.Definition
