@@ -16,6 +16,9 @@ import (
 // restartWaitTimeout is how long `sim fault restart` waits for the node to serve SQL.
 const restartWaitTimeout = 3 * time.Second
 
+// upgradeWaitTimeout is how long `sim fault upgrade` waits for that.
+const upgradeWaitTimeout = time.Minute
+
 type faultAction func(cluster *localcluster.Cluster, arguments []string) error
 
 func newSimFaultCommand(directory *string) *cobra.Command {
@@ -43,6 +46,10 @@ func newSimFaultCommand(directory *string) *cobra.Command {
 		withNode(func(cluster *localcluster.Cluster, id int) error {
 			return restartNode(command, cluster, id)
 		}))
+	addAction("upgrade NODE BINARY", "Stop a node with SIGTERM, and start it with another executable",
+		func(cluster *localcluster.Cluster, arguments []string) error {
+			return upgradeNode(command.Root().Context(), cluster, arguments)
+		})
 	addAction("pause NODE", "Suspend a node with SIGSTOP", withNode((*localcluster.Cluster).Pause))
 	addAction("resume NODE", "Continue a paused node", withNode((*localcluster.Cluster).Resume))
 	addAction("wipe NODE", "Kill a node and empty its data directory", withNode((*localcluster.Cluster).Wipe))
@@ -166,6 +173,19 @@ func restartNode(command *cobra.Command, cluster *localcluster.Cluster, id int) 
 		command.PrintErrf("Node %d was started but does not serve SQL yet\n", id)
 	}
 	return cluster.CheckRunning(id)
+}
+
+func upgradeNode(ctx context.Context, cluster *localcluster.Cluster, arguments []string) error {
+	id, err := parseNodeArgument(arguments[0])
+	if err != nil {
+		return err
+	}
+	if err := cluster.Upgrade(id, arguments[1]); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, upgradeWaitTimeout)
+	defer cancel()
+	return cluster.WaitForSQL(ctx, id)
 }
 
 func setClockSkew(cluster *localcluster.Cluster, arguments []string) error {

@@ -14,6 +14,7 @@ var mutations = slices.Concat(
 	healthMutations,
 	faultMutations,
 	jobMutations,
+	upgradeMutations,
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -45,18 +47,36 @@ func (c *Cluster) KillAll() error {
 
 // Restart starts a node, after killing it if it runs. It does not wait for SQL: the node may be
 // unable to serve until others are restarted too.
-func (c *Cluster) Restart(id int) error {
+func (c *Cluster) Restart(id int) error { return c.updateNode(id, c.restartProcess) }
+
+func (c *Cluster) restartProcess(s *state, node *nodeState) error {
+	if err := c.killProcesses(node); err != nil {
+		return err
+	}
+	if err := c.startProcess(s, node); err != nil {
+		return err
+	}
+	if err := c.waitForAcknowledgement(node, s.Generation); err != nil || c.isRunning(node) {
+		return err
+	}
+	return c.describeExit(node)
+}
+
+// Upgrade ends a node with SIGTERM, and starts it with binary from then on. It does not wait for SQL.
+func (c *Cluster) Upgrade(id int, binary string) error {
+	binary, err := filepath.Abs(binary)
+	if err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(binary); err != nil {
+		return err
+	}
 	return c.updateNode(id, func(s *state, node *nodeState) error {
-		if err := c.killProcesses(node); err != nil {
+		if _, err := c.signalAndWait([]*nodeState{node}, upgradeStopTimeout, syscall.SIGTERM, syscall.SIGCONT); err != nil {
 			return err
 		}
-		if err := c.startProcess(s, node); err != nil {
-			return err
-		}
-		if err := c.waitForAcknowledgement(node, s.Generation); err != nil || c.isRunning(node) {
-			return err
-		}
-		return c.describeExit(node)
+		node.Binary = binary
+		return c.restartProcess(s, node)
 	})
 }
 

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,8 +17,10 @@ import (
 const (
 	pollInterval    = 5 * time.Millisecond
 	shutdownTimeout = 3 * time.Second
-	killTimeout     = 30 * time.Second
-	logTailBytes    = 2000
+	// upgradeStopTimeout exceeds the time within which a node stops by itself after SIGTERM.
+	upgradeStopTimeout = time.Minute
+	killTimeout        = 30 * time.Second
+	logTailBytes       = 2000
 )
 
 // isRunning reports whether the process of node exists. The process inherits a locked file, so the
@@ -43,7 +46,7 @@ func (c *Cluster) signalNode(node *nodeState, signal syscall.Signal) error {
 }
 
 func (c *Cluster) buildNodeCommand(s *state, node *nodeState) *exec.Cmd {
-	command := exec.Command(c.binary, slices.Concat([]string{"start", s.getSecurityFlag(),
+	command := exec.Command(cmp.Or(node.Binary, c.binary), slices.Concat([]string{"start", s.getSecurityFlag(),
 		"--data-dir", c.GetDataDirectory(node.ID), "--region", node.Region, "--zone", node.Zone,
 		"--listen", node.Address, "--sql-listen", node.SQLAddress, "--http-listen", node.HTTPAddress,
 		"--join", strings.Join(s.listAddresses(), ","), "--max-clock-offset", s.MaxClockOffset.String(),

@@ -77,6 +77,8 @@ type nodeState struct {
 	Paused, DiskFull                 bool
 	ResetCount, BlackholeCount       int
 	Degradation                      Degradation
+	// Binary, unless empty, replaces the executable of the command that starts the node.
+	Binary string
 	// Blocked holds the nodes that do not receive what this node sends.
 	Blocked map[int]bool
 }
