@@ -20,6 +20,7 @@ type scenarioFlags struct {
 	clusterPath   string
 	htmlDirectory string
 	attemptRate   float64
+	failsOnMiss   bool
 }
 
 func newScenarioCommand() *cobra.Command {
@@ -50,6 +51,7 @@ func newScenarioCommand() *cobra.Command {
 		"html-dir", "", "also write each scenario's plots, and index.html, to this directory")
 	command.Flags().Float64Var(&flags.attemptRate, "attempt-rate", 0,
 		"attempts per second of a flash sale (default: twice --rate)")
+	command.Flags().BoolVar(&flags.failsOnMiss, "fail-on-miss", false, "exit with status 1 if a scenario misses an objective")
 	return command
 }
 
@@ -89,19 +91,21 @@ func (f *scenarioFlags) runOn(
 	command *cobra.Command, cluster *localcluster.Cluster, scenarios []scenario.Scenario,
 ) error {
 	logDirectory := getDefaultLogDirectory(cluster.GetDescriptionPath())
+	var suite scenario.Suite
+	var err error
 	if len(scenarios) == 1 {
-		return f.runAndReport(command, logDirectory, func(config shop.Config) (*report.Report, error) {
-			suite, err := scenario.RunSuite(command.Context(), cluster, scenarios, config, f.htmlDirectory)
-			if err != nil {
+		err = f.runAndReport(command, logDirectory, func(config shop.Config) (*report.Report, error) {
+			if suite, err = scenario.RunSuite(command.Context(), cluster, scenarios, config, f.htmlDirectory); err != nil {
 				return nil, err
 			}
 			return suite[0].Report, nil
 		})
+	} else if suite, err = scenario.RunSuite(command.Context(), cluster, scenarios,
+		f.buildConfig(command, logDirectory), f.htmlDirectory); len(suite) > 0 {
+		err = errors.Join(printResult(command, suite, suite[len(suite)-1].Violations), err)
 	}
-	suite, err := scenario.RunSuite(command.Context(), cluster, scenarios,
-		f.buildConfig(command, logDirectory), f.htmlDirectory)
-	if len(suite) == 0 {
-		return err
+	if f.failsOnMiss {
+		return errors.Join(err, suite.RequireObjectives())
 	}
-	return errors.Join(printResult(command, suite, suite[len(suite)-1].Violations), err)
+	return err
 }

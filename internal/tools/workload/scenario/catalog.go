@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"regionsql/internal/tools/localcluster"
@@ -77,7 +78,17 @@ var Scenarios = []Scenario{
 	{Name: "reprice-small", prepare: (*run).addSmallRepricings,
 		Description: "Reprice half of the catalog by 25 rows of a category, from 1,500 connections in another region"},
 	{Name: "scan-and-retention", Description: "Write the sum of all regions' earlier orders, and delete the oldest tenth",
-		prepare: (*run).prepareRetention, inject: (*run).runBatchStatements, evaluate: (*run).evaluateRetention},
+		prepare: (*run).prepareRetention, inject: (*run).runBatchStatements, evaluate: (*run).evaluateBackgroundWork},
+	newBackgroundScenario("index-build", "Build an index on the orders",
+		executeStatement("CREATE INDEX shop_orders_by_total ON orders (region, total)"), "DROP INDEX shop_orders_by_total"),
+	newBackgroundScenario("table-rewrite", "Add a column with a volatile default to the order lines",
+		executeStatement("ALTER TABLE order_lines ADD COLUMN sample float8 DEFAULT random()"), "ALTER TABLE order_lines DROP COLUMN sample"),
+	newBackgroundScenario("load", "Copy as many rows as there are products into each region", (*run).loadTable, "DROP TABLE shop_loaded_rows"),
+	newBackgroundScenario("backup", "Back up the cluster", executeStatement("COPY regionsql.backup TO STDOUT")),
+	newBackgroundScenario("rebalancing", "Move half of each region's stock to another group", (*run).moveStock),
+	newBackgroundScenario("rolling-restart", "Stop and start each node of the primary region in turn", (*run).restartPrimaryNodes),
+	{Name: "all-shapes", Description: "Write 5% of the checkouts in each of the other shapes",
+		prepare: (*run).addShapes, evaluate: (*run).evaluateOrdinaryRows},
 	{Name: "price-churn", prepare: (*run).addPriceChurn,
 		Description: "Change the price of each of the 16 best sellers every 2 s"},
 	{Name: "flash-sale", Description: "Sell 200 units by single statements, at twice the highest rate",
@@ -177,6 +188,14 @@ func (r *run) evaluatePacketLoss() []report.Criterion {
 
 func (r *run) evaluateAllRows() []report.Criterion {
 	return []report.Criterion{report.RequireObjective("all operations", r.result.Rows)}
+}
+
+// evaluateOrdinaryRows disregards the checkouts that have a shape, whose names extend those of the ordinary ones.
+func (r *run) evaluateOrdinaryRows() []report.Criterion {
+	rows := slices.DeleteFunc(slices.Clone(r.result.Rows), func(row report.Row) bool {
+		return strings.HasPrefix(row.Operation, shop.LocalCheckout+" ") || strings.HasPrefix(row.Operation, shop.CrossRegionCheckout+" ")
+	})
+	return []report.Criterion{report.RequireObjective("ordinary checkouts and all other operations", rows)}
 }
 
 // getFaultInterval returns the index of the timeline interval in which the fault began.

@@ -55,10 +55,14 @@ func (r *run) addSmallRepricings(context.Context) error {
 	return nil
 }
 
-// addPriceChurn also mixes in every shape of checkout, unless the caller has chosen some.
-func (r *run) addPriceChurn(context.Context) error {
-	const shapePercentage = 5
+func (r *run) addPriceChurn(ctx context.Context) error {
 	r.config.HasPriceChurn = true
+	return r.addShapes(ctx)
+}
+
+// addShapes mixes in every shape of checkout, unless the caller has chosen some.
+func (r *run) addShapes(context.Context) error {
+	const shapePercentage = 5
 	if len(r.config.ShapePercentages) == 0 {
 		r.config.ShapePercentages = map[string]int{}
 		for _, name := range shop.ListShapeNames() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"regionsql/internal/tools/workload/client"
-	"regionsql/internal/tools/workload/report"
 )
 
 // The expired orders are copies of a ninth of the preloaded ones. So the final check of the stored orders also shows
@@ -63,28 +62,14 @@ func (r *run) prepareRetention(ctx context.Context) error {
 }
 
 func (r *run) runBatchStatements(ctx context.Context) (string, error) {
-	// The statements have the last three quarters of the run.
-	mixEnd := time.Now().Add(r.config.Duration * 3 / 4)
 	for _, statement := range r.batchStatements {
 		start := time.Now()
 		value, err := r.queryValue(ctx, statement.sql)
 		if err != nil {
 			return "", fmt.Errorf("%s: %w", statement.description, err)
 		}
-		r.batchCriteria = append(r.batchCriteria, report.Criterion{
-			Description: fmt.Sprintf("%s commits during the mix, and returns %s", statement.description, statement.expected),
-			Measured:    fmt.Sprintf("%s after %v", value, time.Since(start).Round(time.Millisecond)),
-			IsMet:       value == statement.expected && time.Now().Before(mixEnd),
-		})
+		description := fmt.Sprintf("%s commits during the mix, and returns %s", statement.description, statement.expected)
+		r.recordBatchCriterion(description, value, value == statement.expected, start)
 	}
 	return "the sum and the deletion have committed", nil
-}
-
-func (r *run) evaluateRetention() []report.Criterion {
-	failureCount := 0
-	for _, row := range r.result.Rows {
-		failureCount += int(row.FailureCount)
-	}
-	noFailure := report.Criterion{Description: "no operation fails", Measured: fmt.Sprint(failureCount, " failed"), IsMet: failureCount == 0}
-	return append(append(r.batchCriteria, noFailure), r.evaluateAllRows()...)
 }

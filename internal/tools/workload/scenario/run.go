@@ -48,6 +48,8 @@ type run struct {
 	isRegionCutOff  atomic.Bool
 	batchStatements []batchStatement
 	batchCriteria   []report.Criterion
+	// mixEnd is set when the fault begins.
+	mixEnd time.Time
 
 	mutex   sync.Mutex
 	sockets map[string][]net.Conn // by the node's SQL address
@@ -70,6 +72,7 @@ func (s Scenario) Run(ctx context.Context, cluster *localcluster.Cluster, config
 	}
 	if s.inject != nil {
 		r.config.InjectFaults = func(recordEvent func(string)) error {
+			r.mixEnd = time.Now().Add(r.config.Duration * 3 / 4)
 			description, err := s.inject(r, ctx)
 			recordEvent(description)
 			return err

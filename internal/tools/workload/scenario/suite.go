@@ -9,6 +9,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -95,6 +96,24 @@ func (o Outcome) ListVerdicts() []report.Criterion {
 		Description: "every answer is correct", IsMet: len(o.Violations) == 0, Measured: fmt.Sprintf("%d kinds of violation", len(o.Violations))})
 }
 
+func (o Outcome) listMisses() []report.Criterion {
+	return slices.DeleteFunc(o.ListVerdicts(), func(verdict report.Criterion) bool { return verdict.IsMet })
+}
+
+// RequireObjectives returns an error that names the scenarios with a missed objective, or nil.
+func (s Suite) RequireObjectives() error {
+	var names []string
+	for _, outcome := range s {
+		if len(outcome.listMisses()) > 0 {
+			names = append(names, outcome.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("an objective was missed in %s", strings.Join(names, ", "))
+	}
+	return nil
+}
+
 // WriteText prints each report, and then the objectives that were missed.
 func (s Suite) WriteText(w io.Writer) {
 	for _, outcome := range s {
@@ -102,7 +121,7 @@ func (s Suite) WriteText(w io.Writer) {
 		fmt.Fprintln(w)
 	}
 	for _, outcome := range s {
-		misses := slices.DeleteFunc(outcome.ListVerdicts(), func(verdict report.Criterion) bool { return verdict.IsMet })
+		misses := outcome.listMisses()
 		fmt.Fprintf(w, "%s: %s\n", outcome.Name, report.FormatVerdict(len(misses) == 0))
 		for _, miss := range misses {
 			fmt.Fprintf(w, "    %s (%s)\n", miss.Description, miss.Measured)

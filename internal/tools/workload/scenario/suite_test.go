@@ -32,6 +32,17 @@ func TestSuiteWritesLinkedPages(t *testing.T) {
 	}
 }
 
+func TestMissedObjectiveIsAnError(t *testing.T) {
+	suite := Suite{{Name: "load", Report: &report.Report{Criteria: []report.Criterion{{IsMet: true}}}}}
+	if err := suite.RequireObjectives(); err != nil {
+		t.Errorf("without a miss: %v", err)
+	}
+	suite = append(suite, Outcome{"backup", &report.Report{Criteria: []report.Criterion{{IsMet: true}, {}}}})
+	if err := suite.RequireObjectives(); err == nil || !strings.HasSuffix(err.Error(), " in backup") {
+		t.Errorf("error %v, expected one that names only backup", err)
+	}
+}
+
 func TestOverloadCriteria(t *testing.T) {
 	for missedIndex, result := range []report.Report{
 		{CheckoutRate: 790, OperationRate: 13_000},
