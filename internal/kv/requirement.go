@@ -22,7 +22,7 @@ const (
 	FixedFreshSnapshot
 	// SettledSnapshot is a FixedSnapshot below every commit that starts afterwards. It waits at most twice the clock bound.
 	SettledSnapshot
-	// PinnedSnapshot is a FixedSnapshot that delays range moves, and outlasts a pause or cut of this node because the
+	// PinnedSnapshot is a FixedSnapshot that outlasts a pause or cut of this node because the
 	// global log has pinned it. It fails with 40001 if the pin is late. Only a first statement may require it.
 	PinnedSnapshot
 )

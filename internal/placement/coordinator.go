@@ -143,6 +143,7 @@ func (c *coordinator) executePlan(ctx context.Context, p *planner, retired []kv.
 	}
 	// Load that was measured across a change describes neither the old nor the new placement.
 	c.baseline, c.baselineTime = nil, time.Now().Add(-c.BalanceInterval/2)
+	c.divideLargeMoves(ctx, p)
 	records := p.listRecords()
 	if err := c.fillInitialMembers(ctx, records); err != nil {
 		return err

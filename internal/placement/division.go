@@ -64,6 +64,21 @@ func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
 	return span
 }
 
+// cutSpan divides span into pieces of about maxWeight. The last piece comes first, since a load in key order
+// writes there.
+func (k weightedKeys) cutSpan(span kv.Span, maxWeight int64) (pieces []kv.Span) {
+	var weight int64
+	for _, key := range slices.Backward(k) {
+		if !span.Contains(key.routingKey) || bytes.Equal(key.routingKey, span.Start) {
+			continue
+		}
+		if weight += key.weight; weight >= maxWeight {
+			pieces, span.End, weight = append(pieces, kv.Span{Start: key.routingKey, End: span.End}), key.routingKey, 0
+		}
+	}
+	return append(pieces, span)
+}
+
 // requestKeys asks the leader of a stable group, and returns the keys that view assigns to the group.
 func (c *Controller) requestKeys(
 	ctx context.Context, view *topology.Topology, request keysRequest,

@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"context"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -14,18 +13,18 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
-func TestCursorFailsAtRowsThatMovedAfterItsSnapshot(t *testing.T) {
+func TestCursorKeepsItsSnapshotAcrossAMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := prepareStock(t)
 		reader := cluster.Connect(4)
 		servertest.Execute(t, reader, `BEGIN; DECLARE c CURSOR FOR
 			SELECT generate_series(1, 100000) UNION ALL SELECT available FROM stock WHERE id = 2`)
+		time.Sleep(time.Second) // The snapshot of a cursor is its uncertainty limit.
 		servertest.Execute(t, connection, "UPDATE stock SET available = 7")
 		moveStockRow(t, connection, 2)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		if tag, err := reader.Exec(ctx, "MOVE ALL c"); servertest.GetSQLState(err) != "40001" {
-			t.Errorf("MOVE returned %q and the error %v, expected 40001", tag, err)
+		servertest.Execute(t, reader, "MOVE 100000 c")
+		if available := servertest.QueryValue[int](t, reader, "FETCH c"); available != 1 {
+			t.Errorf("FETCH returned %d, expected 1", available)
 		}
 	})
 }

@@ -47,17 +47,39 @@ func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target k
 		}
 		target = group.ID
 		p.addMove(span, group, "requested")
+		c.divideLargeMoves(ctx, p)
 		records := p.listRecords()
 		return records, c.fillInitialMembers(ctx, records)
 	})
 	return target, err
 }
 
+// piecesPerGroup sets the size of the pieces of a large move: 512 MiB by default. A failure repeats only one piece.
+const piecesPerGroup = 16
+
+// divideLargeMoves cuts the moves that p has added into pieces. It leaves a move whole if its rows cannot be weighed.
+func (c *Controller) divideLargeMoves(ctx context.Context, p *planner) {
+	maxPieceBytes := c.MaxGroupBytes / piecesPerGroup
+	for _, partition := range p.view.Partitions {
+		for i, move := range partition.Moves {
+			if !p.isChanged(partition) || move.ID != partition.Version || p.getGroupBytes(p.view.Groups[move.Source]) <= maxPieceBytes {
+				continue
+			}
+			keys, _ := c.requestKeys(ctx, p.view, keysRequest{group: move.Source})
+			pieces := keys.cutSpan(move.Span, int64(maxPieceBytes))
+			partition.Moves[i].Span = pieces[0]
+			for _, piece := range pieces[1:] {
+				partition.Moves = append(partition.Moves, topology.Move{Span: piece, Source: move.Source, Target: move.Target})
+			}
+		}
+	}
+}
+
 // startLocalMoves starts the recorded moves whose source group this node leads.
 func (c *Controller) startLocalMoves(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, partition := range c.Registry.Get().Partitions {
 		for _, move := range partition.Moves {
-			if !c.IsLeader(move.Source) {
+			if move.ID == 0 || !c.IsLeader(move.Source) {
 				continue
 			}
 			if _, isRunning := c.runningMoves.LoadOrStore(move.Source, nil); isRunning {
@@ -99,6 +121,9 @@ func (c *Controller) runMove(ctx context.Context, move topology.Move) error {
 	}
 	return c.updateMove(ctx, move, func(partition *topology.Partition) {
 		partition.Moves = slices.DeleteFunc(partition.Moves, move.Equal)
+		if next := slices.IndexFunc(partition.Moves, topology.Move{Source: move.Source}.Equal); next >= 0 {
+			partition.Moves[next].ID = partition.Version
+		}
 	})
 }
 

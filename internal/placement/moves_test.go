@@ -2,9 +2,11 @@ package placement_test
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -148,19 +150,45 @@ func TestS4SnapshotFromBeforeMoveSeesMovedRow(t *testing.T) {
 	})
 }
 
-func TestLongReaderDelaysHandOver(t *testing.T) {
+func TestS4LongReadersKeepTheirSnapshotsAcrossMovesAwayAndBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := prepareStock(t)
-		reader := cluster.Connect(4)
-		servertest.Execute(t, reader, "BEGIN READ ONLY; SELECT * FROM stock")
-		time.Sleep(4 * time.Second)
-		servertest.Execute(t, connection, "UPDATE stock SET available = 7")
-		servertest.Execute(t, connection, "SELECT regionsql.move_range('stock', 2)")
-		time.Sleep(6 * time.Second)
-		servertest.WaitUntilTrue(t, reader, 0, "SELECT sum(available) = 3 FROM stock")
-		servertest.Execute(t, reader, "COMMIT")
-		waitForMoves(t, connection)
-		servertest.WaitUntilTrue(t, reader, 0, "SELECT sum(available) = 21 FROM stock")
+		sums := map[*pgx.Conn]int{}
+		for round, id := range []int{2, 2, 3, 2} {
+			for node, begin := range map[kv.NodeID]string{2: "BEGIN", 3: "BEGIN READ ONLY", 4: "BEGIN READ ONLY"} {
+				reader := cluster.Connect(node)
+				servertest.Execute(t, reader, begin+"; SELECT * FROM stock")
+				sums[reader] = 3 * (round + 1)
+			}
+			time.Sleep(time.Second)
+			servertest.Execute(t, connection, "UPDATE stock SET available = available + 1")
+			moveStockRow(t, connection, id)
+			time.Sleep(time.Duration(round) * 15 * time.Second) // A group without ranges could retire meanwhile.
+			for reader, sum := range sums {
+				servertest.WaitUntilTrue(t, reader, 0, "SELECT sum(available) = $1 FROM stock", sum)
+			}
+		}
+	})
+}
+
+func TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		controller := cluster.GetServer(1).Placement()
+		before := controller.Host.Clock.Now()
+		time.Sleep(100 * time.Millisecond)
+		moveStockRow(t, connection, 2)
+		during, entry := controller.Host.Clock.Now(), controller.Registry.Get().Partitions[kv.Partition{Home: 1, Class: 1}].Entries[1]
+		moveStockRow(t, connection, 2)
+		key := slices.Insert(slices.Clone(entry.Span.Start), kv.KeyspacePrefixLength, 0, 0, 0, 1)
+		for timestamp, isServed := range map[hlc.Timestamp]bool{before: false, during: true, controller.Host.Clock.Now(): false} {
+			// CallLeader repeats a request that gets NotOwner.
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			response, err := controller.Host.Router.CallLeader(ctx, &protocol.ReadRequest{Group: entry.Group, Keys: [][]byte{key}, Timestamp: timestamp})
+			if cancel(); isServed != (err == nil && response.Status == protocol.OK) {
+				t.Errorf("a read at %d returned %+v and %v, expected an answer: %t", timestamp, response, err, isServed)
+			}
+		}
 	})
 }
 
@@ -271,5 +299,37 @@ func TestMoveKeepsRowsOfBulkTransactions(t *testing.T) {
 			waitForMoves(t, connection)
 			servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 3000 FROM documents WHERE body = repeat($1, 2000)", letter)
 		}
+	})
+}
+
+// Bulk transactions append, change and delete rows of the span throughout a move of several pieces.
+func TestLargeMoveEndsBesideBulkWritesAndFailsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{Regions: oneRegion}, placement.Policy{MaxGroupBytes: 2 << 20, DisableBalancing: true})
+		connection, writer := cluster.Connect(1), cluster.Connect(2)
+		const batchRowCount = 2500
+		const insert = "INSERT INTO documents SELECT i, repeat(md5(i::text), 60) FROM generate_series(%d, %d) i"
+		servertest.Execute(t, connection, "CREATE TABLE documents (id int PRIMARY KEY, body text)")
+		servertest.Execute(t, connection, fmt.Sprintf(insert, 0, batchRowCount-1))
+		time.Sleep(10 * time.Second)
+		target := servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('documents', 1)")
+		registry, partition := cluster.GetServer(1).Placement().Registry, kv.Partition{Home: 1, Class: 1}
+		if moves := registry.Get().Partitions[partition].Moves; len(moves) < 2 {
+			t.Fatalf("the move has %d pieces, expected several", len(moves))
+		}
+		round := 1
+		for ; len(registry.Get().Partitions[partition].Moves) > 0; round++ {
+			if round > 15 {
+				t.Fatal("the move has not ended")
+			}
+			servertest.Execute(t, writer, "BEGIN")
+			servertest.Execute(t, writer, fmt.Sprintf(insert, round*batchRowCount, (round+1)*batchRowCount-1))
+			servertest.Execute(t, writer, "DELETE FROM documents WHERE id < $1 AND id % 100 = $2", batchRowCount, round)
+			time.Sleep(time.Second)
+			servertest.Execute(t, writer, "COMMIT")
+			time.Sleep(time.Second)
+		}
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'documents'", target)
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = $1 FROM documents", round*batchRowCount-(round-1)*batchRowCount/100)
 	})
 }

@@ -51,7 +51,7 @@ func (r *Registry) update(derive func(*topology.Topology) *topology.Topology) {
 		if next == view {
 			return
 		}
-		if r.current.CompareAndSwap(view, next) {
+		if r.current.CompareAndSwap(view, next.RecordReassignments(view)) {
 			select {
 			case r.changed <- struct{}{}:
 			default:

@@ -54,7 +54,7 @@ func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kv.Row) {
 // Delete removes the row at key, if any.
 func (b *Batch) Delete(key []byte) { b.recordError(b.batch.Delete(b.encodeKey(kindRow, key), nil)) }
 
-// DeleteSpan removes the rows of span. Unless span is a point, its indexes leave the page cache.
+// DeleteSpan removes the rows of span. Unless span is a point, its pages leave the cache.
 func (b *Batch) DeleteSpan(span kv.Span) {
 	if span.IsPoint() {
 		b.Delete(span.Start)

@@ -216,3 +216,15 @@ func (c *cachedIndex) clear() {
 	})
 	c.directory = newPageDirectory(c.directory.pool)
 }
+
+// clearSpan frees the pages that overlap span, from the last one on. Reads of other pages continue in between.
+func (c *cachedIndex) clearSpan(span kv.Span) {
+	for isRemoved := true; isRemoved; {
+		c.mutex.Lock()
+		last := c.directory.findFloor(keylist.Position{Key: span.End, IsBefore: true})
+		if isRemoved = last != nil && bytes.Compare(last.getEnd(), span.Start) > 0; isRemoved {
+			c.removeLocked(last)
+		}
+		c.mutex.Unlock()
+	}
+}

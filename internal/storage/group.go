@@ -92,11 +92,14 @@ func (g *GroupStore) BypassCache() Reader { return &g.view }
 // allIndexes, unlike AllKeys, also overlaps the indexes that belong to no region, such as staged chunks.
 var allIndexes = kv.Span{Start: []byte{}, End: bytes.Repeat([]byte{0xFF}, kv.IndexPrefixLength+1)}
 
-// clearCache frees the pages of every index that overlaps span.
+// clearCache frees the pages that overlap span.
 func (g *GroupStore) clearCache(span kv.Span) {
 	for index := range g.listIndexes {
-		if span.Overlaps(kv.PrefixSpan(index.prefix[:])) {
+		switch before, inside, after := kv.PrefixSpan(index.prefix[:]).Cut(span); {
+		case before.IsEmpty() && after.IsEmpty():
 			index.clear()
+		case !inside.IsEmpty():
+			index.clearSpan(kv.Span{Start: inside.Start[kv.IndexPrefixLength:], End: inside.End[kv.IndexPrefixLength:]})
 		}
 	}
 }

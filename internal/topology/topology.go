@@ -27,6 +27,10 @@ type Topology struct {
 	Directory []DirectoryEntry
 	// handedOver lists the moves in progress that Directory already reflects.
 	handedOver []Move
+	// ReassignmentCount counts the changes of Directory that this process has seen. reassignments has the former
+	// entries of the last ones.
+	ReassignmentCount int
+	reassignments     []DirectoryEntry
 
 	changedRegions   map[kv.RegionID]*Region
 	addedRegionCount int
@@ -118,13 +122,14 @@ type Partition struct {
 	Version uint64
 	// Entries tile ID.RoutingSpan in order. Adjacent entries name different groups.
 	Entries []DirectoryEntry
-	// Moves are in progress. A group takes part in at most one.
+	// Moves are in progress. A group takes part in at most one, and in its further pieces.
 	Moves []Move
 }
 
 // Move is the transfer of a span of routing keys between two groups of one partition.
 type Move struct {
-	// ID is the partition version that introduced the move, so a group sees increasing identifiers.
+	// ID is the partition version that introduced the move, so a group sees increasing identifiers. It is zero
+	// for a piece of a large move, until the piece before it has ended.
 	ID             uint64
 	Span           kv.Span
 	Source, Target kv.GroupID

@@ -4,7 +4,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20ReturningGatewayDoesNotUseTheOldLeader", "kv/host/replica.go",
 		"if applied.ChangesTopology {", "if applied.ChangesTopology && (r.host.Node != 9 || index < 100) {"},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "kv/router/route.go",
-		" || topology.IsFenced(entry.Group)", ""},
+		" || current.IsFenced(entry.Group)", ""},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "replication/fence.go",
 		"g.isFenced = m.topology.IsFenced(g.id)", ""},
 	{"recovery", "TestS20GlobalLogRefusesAPrepareOfAFencedGroup", "kv/global/frontier.go",

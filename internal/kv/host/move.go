@@ -39,8 +39,16 @@ func (h *Host) newMover(planned topology.Move) (*move.Mover, error) {
 	source := moveSource{r, r.regional.NewOutgoingMove(planned)}
 	return &move.Mover{
 		Move: planned, Leader: source, Router: h.Router, Logger: h.Logger, MaxOffset: h.Clock.MaxOffset(),
-		CPU: h.Engine.CPU, MustPause: h.mustPauseForExport,
+		Pace: h.paceMove, MustPause: h.mustPauseForExport,
+		NewTxnID: func() protocol.TxnID { return protocol.TxnID{Gateway: h.Node, Start: h.Clock.Now()} },
 	}, nil
+}
+
+func (h *Host) paceMove(ctx context.Context, cost time.Duration) error {
+	if !h.Engine.ServesClients() {
+		return context.Cause(ctx)
+	}
+	return h.Engine.CPU.Wait(ctx, cost)
 }
 
 // moveSource implements move.SourceLeader, by running the steps of outgoing under the replica's mutex.
@@ -73,6 +81,18 @@ func (s moveSource) TakeChanges(minCount int) []protocol.Write {
 	return s.outgoing.TakeChanges(minCount, now.Timestamp)
 }
 
+func (s moveSource) TakeChangedSpans() []kv.Span {
+	now := s.beginStep()
+	defer s.finishStep()
+	return s.outgoing.TakeChangedSpans(now.Timestamp)
+}
+
+func (s moveSource) DrainBulk(maxWait time.Duration) (isDrained bool) {
+	now := s.beginStep()
+	defer s.finishStep()
+	return s.outgoing.DrainBulk(maxWait, now.Timestamp)
+}
+
 func (s moveSource) Freeze(level regional.FreezeLevel) (hasPending bool) {
 	s.mutex.Lock()
 	defer s.finishStep()
@@ -89,16 +109,6 @@ func (s moveSource) ProposeRelease(responder protocol.Responder) {
 	now := s.beginStep()
 	defer s.finishStep()
 	s.outgoing.ProposeRelease(responder, now)
-}
-
-func (s moveSource) HasLongReader() bool {
-	_, pinsByNode := s.host.getReportedState()
-	for _, pins := range pinsByNode {
-		if len(pins.Timestamps) > 0 && s.host.Clock.Now().Sub(pins.Timestamps[0]) > protocol.FlushDelay {
-			return true
-		}
-	}
-	return false
 }
 
 // ReadNewest implements move.Reader. It ignores undecided writes, and whether the group owns the rows.
@@ -126,15 +136,23 @@ func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page pr
 	return page, rows, probe.Err
 }
 
-// serveMoveStep reads the rows that a purge deletes before it takes the mutex exclusively.
 func (r *Replica) serveMoveStep(request *protocol.MoveRequest, responder protocol.Responder) {
+	if request.Step == protocol.MoveIngest && len(request.Writes) > 0 && request.Writes[0].Run != nil && r.getLeaderHint() == r.host.Node {
+		r.startPreload(request, 0, responder, func(tag []byte) { r.proposeMoveStep(request, tag, responder) })
+	} else {
+		r.proposeMoveStep(request, nil, responder)
+	}
+}
+
+// proposeMoveStep lists the indexes that a purge clears before it takes the mutex exclusively.
+func (r *Replica) proposeMoveStep(request *protocol.MoveRequest, tag []byte, responder protocol.Responder) {
 	r.mutex.RLock()
 	leader := r.state.Leader
 	r.mutex.RUnlock()
-	var purged protocol.Page
+	var purged []kv.Span
 	var err error
 	if request.Step == protocol.MovePurge && leader != nil {
-		purged, err = move.ReadPage(r, request.Span, request.Resume)
+		purged, err = move.ListIndexSpans(r, request.Span)
 	}
 
 	now := r.beginStep()
@@ -143,18 +161,27 @@ func (r *Replica) serveMoveStep(request *protocol.MoveRequest, responder protoco
 		r.state.Refuse(responder, protocol.NotLeader)
 		return
 	}
-	r.regional.ProposeMoveStep(request, purged, responder, now)
+	r.regional.ProposeMoveStep(request, purged, tag, responder, now)
 }
 
-// IsRetirable reports whether this node leads group, the group owns nothing, and no transaction's
-// recovery can need it any more.
+// IsRetirable reports whether this node leads group, the group owns nothing, and neither a snapshot nor a
+// transaction's recovery can need it any more.
 func (h *Host) IsRetirable(group kv.GroupID) bool {
 	r := h.findRegional(group)
 	if r == nil {
 		return false
 	}
-	resolved, _ := h.getReportedState()
+	resolved, pinsByNode := h.getReportedState()
+	oldestSnapshot := h.Clock.Now().Add(-protocol.FlushDelay)
+	for _, pins := range pinsByNode {
+		if len(pins.Timestamps) > 0 {
+			oldestSnapshot = min(oldestSnapshot, pins.Timestamps[0])
+		}
+	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	if r.state.HasReleasedSince(oldestSnapshot) {
+		return false
+	}
 	return r.regional.IsRetirable(resolved[group], r.readTimeLocked())
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -26,24 +25,16 @@ const (
 	maxFreezeDuration = 500 * time.Millisecond
 	// maxGlobalFreezeDuration, plus twice the clock bound, is how long global prepares are refused.
 	maxGlobalFreezeDuration = 2 * time.Second
-	// A hand-over fails the snapshots that are older than the versions in memory, so it waits up to
-	// maxLongReaderDelay for those to end.
-	maxLongReaderDelay = 5 * time.Minute
+	// maxTransactionWait bounds the wait for the bulk transactions and reservations that a hand-over would fail.
+	maxTransactionWait = 5 * time.Minute
+	// maxBulkDelay is how long new bulk transactions wait for the earlier ones.
+	maxBulkDelay = 10 * time.Second
+	// minRunAge lets those transactions end that read the span of a run before it was copied. They would conflict with it.
+	minRunAge = 500 * time.Millisecond
 
 	catchUpInterval       = 10 * time.Millisecond
 	frozenCatchUpInterval = time.Millisecond
-	// A page of a copy or a purge takes these times from the CPU bucket.
-	moveCostPerRow  = 10 * time.Microsecond
-	moveCostPerByte = 30 * time.Nanosecond
-	// maxMoveBatchPages bounds the pages that a copy imports at once.
-	maxMoveBatchPages = 8
 )
-
-// GetHandOverDuration returns how long a hand-over can take after its wait for long readers, if no leader fails.
-// It allows a second for the replication of the pins, the release and the acquisition.
-func GetHandOverDuration(maxOffset time.Duration) time.Duration {
-	return maxGlobalFreezeDuration + 2*maxOffset + maxFreezeDuration + time.Second
-}
 
 // SourceLeader is this node's replica of the source. regional.OutgoingMove documents its steps.
 type SourceLeader interface {
@@ -52,11 +43,11 @@ type SourceLeader interface {
 	Abandon()
 	GetPosition() (protocol.MovePosition, error)
 	TakeChanges(minCount int) []protocol.Write
+	TakeChangedSpans() []kv.Span
+	DrainBulk(maxWait time.Duration) (isDrained bool)
 	Freeze(level regional.FreezeLevel) (hasPending bool)
 	HasGlobalPrepareOlderThan(age time.Duration) bool
 	ProposeRelease(responder protocol.Responder)
-	// HasLongReader reports whether a snapshot in the cluster is older than the versions in memory.
-	HasLongReader() bool
 }
 
 // Mover makes one try of a move.
@@ -65,13 +56,17 @@ type Mover struct {
 	Leader SourceLeader
 	Router *router.Router
 	Logger *slog.Logger
-	CPU    *background.CPUBucket
+	// Pace waits for the CPU time of a page.
+	Pace func(ctx context.Context, cost time.Duration) error
+	// NewTxnID names the chunks of a run.
+	NewTxnID func() protocol.TxnID
 	// MaxOffset bounds the difference between any two clocks.
 	MaxOffset time.Duration
-	// MustPause reports whether a copy or a purge must wait before its next step in a group.
+	// MustPause reports whether a copy must wait before its next step in a group.
 	MustPause func(kv.GroupID) bool
 
 	copiedRowCount  int
+	lastRunTime     time.Time
 	levelStartTimes [regional.FreezeAllPrepares + 1]time.Time
 }
 
@@ -80,8 +75,8 @@ type Mover struct {
 //
 //  1. Purge what an earlier try left in the target.
 //  2. Copy the rows through the target's log, and again those that change meanwhile.
-//  3. Refuse new global prepares until the pending ones are resolved, which takes a trip across
-//     regions; then refuse all prepares until the local ones are. Reads continue throughout.
+//  3. Refuse new bulk transactions until the open ones have ended; then new global prepares until the pending
+//     ones are resolved, which takes a trip across regions; then all prepares. Reads continue throughout.
 //  4. Copy the last changes and log the release in the source.
 //  5. Log the acquisition in the target.
 //
@@ -132,97 +127,60 @@ func (m *Mover) copyAndRelease(ctx context.Context) error {
 }
 
 // sendStep completes request and waits until its group has applied it.
-func (m *Mover) sendStep(ctx context.Context, request protocol.MoveRequest) (*protocol.Response, error) {
-	position, err := m.Leader.GetPosition()
-	if err != nil {
-		return nil, err
+func (m *Mover) sendStep(ctx context.Context, request protocol.MoveRequest) (err error) {
+	if request.Position, err = m.Leader.GetPosition(); err != nil {
+		return err
 	}
+	return m.sendPositionedStep(ctx, request)
+}
+
+func (m *Mover) sendPositionedStep(ctx context.Context, request protocol.MoveRequest) error {
 	request.Span = m.Span
-	request.Position = position
 	ctx, cancel := context.WithTimeout(ctx, moveStepTimeout)
 	defer cancel()
 	response, err := m.Router.CallLeader(ctx, &request)
 	if err == nil && response.Status != protocol.OK {
 		err = fmt.Errorf("group %d has applied a later step of a move", request.Group)
 	}
-	return response, err
+	return err
 }
 
 // PurgeGroup deletes the rows of m.Span in group, which does not own them.
 func (m *Mover) PurgeGroup(ctx context.Context, group kv.GroupID) error {
 	// Once this empty step is applied, no import of an earlier try can land behind the purge.
-	_, err := m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MoveImport})
-	for resume := []byte(nil); err == nil; {
-		var response *protocol.Response
-		response, err = m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MovePurge, Resume: resume})
-		if err != nil || response.Pages[0].Boundary == nil {
-			return err
-		}
-		resume = response.Pages[0].Boundary
-		err = m.pauseBetweenPages(ctx, group, maxMovePageRows*moveCostPerRow)
+	if err := m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MoveImport}); err != nil {
+		return err
 	}
-	return err
+	return m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MovePurge})
 }
 
 var errExportLags = errors.New("the logs of the region reach other regions too slowly")
 
-// pauseBetweenPages follows a step in group that has taken cost from the CPU bucket.
-func (m *Mover) pauseBetweenPages(ctx context.Context, group kv.GroupID, cost time.Duration) error {
-	err := m.CPU.Wait(ctx, cost)
+// pauseBetweenPages follows the read of a page that has cost that much CPU time.
+func (m *Mover) pauseBetweenPages(ctx context.Context, cost time.Duration) error {
+	err := m.Pace(ctx, cost)
 	// The timeout bounds the changes that the source remembers meanwhile.
 	ctx, cancel := context.WithTimeoutCause(ctx, moveStepTimeout, errExportLags)
 	defer cancel()
-	for err == nil && m.MustPause(group) {
+	for err == nil && m.MustPause(m.Target) {
 		err = ctxtime.Sleep(ctx, catchUpInterval)
 	}
 	return err
 }
 
-// copyRows reads more pages at once the longer a commit takes, which keeps the rate of a copy from a
-// saturated node near its paced one.
 func (m *Mover) copyRows(ctx context.Context) error {
-	err := m.PurgeGroup(ctx, m.Target)
-	var resume []byte
-	for lastDuration := time.Duration(0); err == nil; {
-		start := time.Now()
-		var cost time.Duration
-		resume, cost, err = m.copyPages(ctx, resume, lastDuration/2)
-		if resume == nil {
-			break
-		}
-		lastDuration = time.Since(start)
-		err = errors.Join(err, m.pauseBetweenPages(ctx, m.Target, cost-lastDuration))
+	if err := m.PurgeGroup(ctx, m.Target); err != nil {
+		return err
 	}
-	return err
+	spans, err := ListIndexSpans(m.Leader, m.Span)
+	if err != nil {
+		return err
+	}
+	return m.copySpans(ctx, spans)
 }
 
-// copyPages copies pages until their cost exceeds minCost. next is nil after the last page.
-func (m *Mover) copyPages(ctx context.Context, resume []byte, minCost time.Duration) (
-	next []byte, cost time.Duration, err error,
-) {
-	var writes []protocol.Write
-	for range maxMoveBatchPages {
-		page, err := ReadPage(m.Leader, m.Span, resume)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, pair := range page.Pairs {
-			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
-			cost += moveCostPerRow + time.Duration(len(pair.Key)+len(pair.Row))*moveCostPerByte
-		}
-		resume = page.Boundary
-		if resume == nil || cost > minCost {
-			break
-		}
-	}
-	if err := m.importWrites(ctx, writes); err != nil {
-		return nil, 0, err
-	}
-	return resume, cost, m.copyChanges(ctx, maxMovePageRows)
-}
-
-// copyChanges copies the changed rows, if there are at least minCount.
-func (m *Mover) copyChanges(ctx context.Context, minCount int) error {
+// copyChangedRows does nothing unless there are at least minCount.
+func (m *Mover) copyChangedRows(ctx context.Context, minCount int) error {
 	for writes := range slices.Chunk(m.Leader.TakeChanges(minCount), maxMovePageRows) {
 		keys := make([][]byte, len(writes))
 		for i := range writes {
@@ -259,7 +217,7 @@ func SplitImport(writes []protocol.Write) (chunks [][]protocol.Write) {
 
 func (m *Mover) importWrites(ctx context.Context, writes []protocol.Write) error {
 	for _, chunk := range SplitImport(writes) {
-		_, err := m.sendStep(ctx, protocol.MoveRequest{Group: m.Target, Step: protocol.MoveImport, Writes: chunk})
+		err := m.sendStep(ctx, protocol.MoveRequest{Group: m.Target, Step: protocol.MoveImport, Writes: chunk})
 		if err != nil {
 			return err
 		}
@@ -272,7 +230,10 @@ func (m *Mover) importWrites(ctx context.Context, writes []protocol.Write) error
 func (m *Mover) catchUpUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
 	for {
 		wasDone := isDone()
-		if err := m.copyChanges(ctx, 1); err != nil || wasDone {
+		if err := m.copyChangedSpans(ctx); err != nil {
+			return err
+		}
+		if err := m.copyChangedRows(ctx, 1); err != nil || wasDone {
 			return err
 		}
 		if err := ctxtime.Sleep(ctx, interval); err != nil {
@@ -288,8 +249,8 @@ func (m *Mover) waitForGlobalPrepares(ctx context.Context) error {
 		elapsed := time.Since(startedAt)
 		// A reservation stays prepared while its transaction is open. A freeze would refuse other writers meanwhile,
 		// so it starts only once the earlier prepares have ended, and none has lasted as long as a freeze may.
-		return err != nil || elapsed > maxLongReaderDelay ||
-			!m.Leader.HasGlobalPrepareOlderThan(min(elapsed, maxGlobalFreezeDuration)) && !m.Leader.HasLongReader()
+		return err != nil || elapsed > maxTransactionWait || m.Leader.DrainBulk(maxBulkDelay) &&
+			time.Since(m.lastRunTime) > minRunAge && !m.Leader.HasGlobalPrepareOlderThan(min(elapsed, maxGlobalFreezeDuration))
 	})
 	if err != nil {
 		return err

@@ -9,8 +9,7 @@ import (
 	"regionsql/internal/storage"
 )
 
-// maxMovePageRows bounds how long one step of a move holds a replica's mutex. Each step waits
-// for a commit, which takes tens of milliseconds on the busy nodes that need moves most.
+// maxMovePageRows bounds how long one read of a move holds a replica's mutex.
 const maxMovePageRows = 1024
 
 // Reader reads a replica's rows, whether or not its group owns them.
@@ -22,6 +21,32 @@ type Reader interface {
 // ReadPage returns the newest rows whose routing keys lie in span, index by index. resume is nil
 // or the Boundary of the previous page. A page may be empty; the last one has no Boundary.
 func ReadPage(reader Reader, span kv.Span, resume []byte) (protocol.Page, error) {
+	remaining, err := findIndexSpan(reader, span, resume)
+	if err != nil || remaining.IsEmpty() {
+		return protocol.Page{}, err
+	}
+	page, _, err := reader.ReadNewest(nil, protocol.Cursor{Span: remaining, Limit: maxMovePageRows})
+	if page.Boundary == nil {
+		page.Boundary = getIndexEnd(remaining.Start)
+	}
+	return page, err
+}
+
+// ListIndexSpans returns the keys whose routing keys lie in span, for each index that may have rows.
+func ListIndexSpans(reader Reader, span kv.Span) (spans []kv.Span, err error) {
+	for resume := []byte(nil); ; {
+		next, err := findIndexSpan(reader, span, resume)
+		if err != nil || next.IsEmpty() {
+			return spans, err
+		}
+		spans, resume = append(spans, next), getIndexEnd(next.Start)
+	}
+}
+
+func getIndexEnd(key []byte) []byte { return kv.PrefixSpan(key[:kv.IndexPrefixLength]).End }
+
+// findIndexSpan returns the first result of ListIndexSpans from the key resume on, or an empty span.
+func findIndexSpan(reader Reader, span kv.Span, resume []byte) (kv.Span, error) {
 	if resume == nil {
 		resume = make([]byte, kv.IndexPrefixLength)
 		copy(resume[:kv.KeyspacePrefixLength], span.Start)
@@ -30,23 +55,14 @@ func ReadPage(reader Reader, span kv.Span, resume []byte) (protocol.Page, error)
 		// A page of one row has a boundary, in that row's index, even if the row is deleted.
 		rest := kv.Span{Start: resume, End: storage.AllKeys.End}
 		first, _, err := reader.ReadNewest(nil, protocol.Cursor{Span: rest, Limit: 1})
-		if err != nil || first.Boundary == nil {
-			return protocol.Page{}, err
+		if err != nil || first.Boundary == nil || bytes.Compare(first.Boundary[:kv.KeyspacePrefixLength], span.End) >= 0 {
+			return kv.Span{}, err
 		}
-		if bytes.Compare(first.Boundary[:kv.KeyspacePrefixLength], span.End) >= 0 {
-			return protocol.Page{}, nil
-		}
-		prefix := first.Boundary[:kv.IndexPrefixLength]
-		remaining, _ := kv.GetIndexSpan(prefix, span)
+		remaining, _ := kv.GetIndexSpan(first.Boundary[:kv.IndexPrefixLength], span)
 		remaining.Start = slices.MaxFunc([][]byte{remaining.Start, resume}, bytes.Compare)
-		resume = kv.PrefixSpan(prefix).End
-		if remaining.IsEmpty() {
-			continue
+		if !remaining.IsEmpty() {
+			return remaining, nil
 		}
-		page, _, err := reader.ReadNewest(nil, protocol.Cursor{Span: remaining, Limit: maxMovePageRows})
-		if page.Boundary == nil {
-			page.Boundary = resume
-		}
-		return page, err
+		resume = getIndexEnd(first.Boundary)
 	}
 }

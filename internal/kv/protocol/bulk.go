@@ -75,6 +75,17 @@ type StageRequest struct {
 	Chunks           [][]byte
 }
 
+// GetSpan returns the span from the first key of the first chunk to that of the last one.
+func (r *StageRequest) GetSpan() kv.Span {
+	if len(r.Chunks) == 0 {
+		return kv.Span{}
+	}
+	first, last := ChunkReader{Rest: r.Chunks[0]}, ChunkReader{Rest: r.Chunks[len(r.Chunks)-1]}
+	first.Next()
+	last.Next()
+	return kv.Span{Start: first.Key, End: append(last.Key, 0)}
+}
+
 // Route implements Request.
 func (r *StageRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodStage }
 

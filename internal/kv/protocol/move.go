@@ -15,12 +15,14 @@ type MoveStep uint8
 const (
 	// MoveImport writes rows of the span, which the group does not own.
 	MoveImport MoveStep = iota
-	// MovePurge deletes one page of rows of the span, which the group does not own, starting at the
-	// key Resume. The Boundary of the response's one page is the next Resume.
+	// MovePurge deletes the rows of the span, which the group does not own.
 	MovePurge
 	// MoveRelease and MoveAcquire end and begin the group's ownership of the span.
 	MoveRelease
 	MoveAcquire
+	// MoveIngest is a MoveImport that may share its position with others, whose keys are disjoint. It is applied
+	// again if it is repeated before a later step.
+	MoveIngest
 )
 
 // MovePosition orders the steps of all moves of a partition. A group ignores a step that does not
@@ -51,7 +53,6 @@ type MoveRequest struct {
 	Position MovePosition
 	Span     kv.Span
 	Writes   []Write
-	Resume   []byte
 	// ChangesSince, for MoveAcquire, is the timestamp above which every change has been imported.
 	ChangesSince hlc.Timestamp
 }
@@ -66,6 +67,6 @@ func (r *MoveRequest) Code(c *codec.Codec) {
 	r.Position.Code(c)
 	r.Span.Code(c)
 	codec.Messages(c, &r.Writes)
-	codec.Bytes(c, &r.Resume)
+	codec.Bytes(c, new([]byte)) // Formats before 5 have the first key of a purge here.
 	codec.Int(c, &r.ChangesSince)
 }

@@ -1,9 +1,11 @@
 package regional
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -33,16 +35,23 @@ type OutgoingMove struct {
 	topology.Move
 	source *Machine
 	// leadership is nil until Begin.
-	leadership    *leadership
-	freeze        FreezeLevel
-	changedRows   map[string]rowChange
-	hasOverflowed bool
+	leadership                 *leadership
+	freeze                     FreezeLevel
+	changedRows                map[string]rowChange
+	changedRuns                []runChange
+	hasOverflowed, refusesBulk bool
 }
 
 // rowChange sums up the commits to a row since it was last copied.
 type rowChange struct {
 	columns kv.ColumnSet
 	newest  hlc.Timestamp
+}
+
+// runChange is the span of a committed run that has not been copied.
+type runChange struct {
+	span      kv.Span
+	timestamp hlc.Timestamp
 }
 
 // NewOutgoingMove returns a move that has not begun. It needs no mutex.
@@ -71,6 +80,23 @@ func (o *OutgoingMove) Begin(now replica.Instant) (changesSince hlc.Timestamp, i
 // Abandon ends the tracking and the freeze.
 func (o *OutgoingMove) Abandon() { o.leadership.outgoing = nil }
 
+// refusesBulk is replica.Leader.RefusesBulk.
+func (m *Machine) refusesBulk(span kv.Span) bool {
+	o := m.leadership.outgoing
+	return o != nil && o.refusesBulk && coversKeyOf(o.Span, span)
+}
+
+// DrainBulk reports whether no bulk transaction uses the span, and all runs are copied. A hand-over would fail those
+// transactions, since their chunks and locks stay here. It makes new ones wait, unless one has lasted for maxWait.
+func (o *OutgoingMove) DrainBulk(maxWait time.Duration, now hlc.Timestamp) (isDrained bool) {
+	if o.leadership != o.source.leadership {
+		return false
+	}
+	oldest := o.source.FindOldestBulkUse(func(span kv.Span) bool { return coversKeyOf(o.Span, span) })
+	o.refusesBulk = oldest > now.Add(-maxWait)
+	return oldest == hlc.MaxTimestamp && len(o.changedRuns) == 0
+}
+
 // GetPosition returns a position above those of all earlier leaders of the source (S3). It only reads.
 func (o *OutgoingMove) GetPosition(now replica.Instant) (protocol.MovePosition, error) {
 	position := protocol.MovePosition{Move: o.ID, Time: now.Timestamp}
@@ -78,8 +104,7 @@ func (o *OutgoingMove) GetPosition(now replica.Instant) (protocol.MovePosition, 
 	case !now.HasLease, o.leadership != nil && o.leadership != o.source.leadership:
 		return position, ErrLostLease
 	case o.hasOverflowed:
-		return position, fmt.Errorf("a bulk transaction or more than %d changed rows were waiting to be copied",
-			maxChangedRowCount)
+		return position, fmt.Errorf("more than %d changed rows were waiting to be copied", maxChangedRowCount)
 	}
 	return position, nil
 }
@@ -87,7 +112,7 @@ func (o *OutgoingMove) GetPosition(now replica.Instant) (protocol.MovePosition, 
 // ProposeRelease logs the release. The span stays frozen until that is applied or leadership ends.
 func (o *OutgoingMove) ProposeRelease(responder protocol.Responder, now replica.Instant) {
 	position, err := o.GetPosition(now)
-	if err != nil || len(o.changedRows) > 0 {
+	if err != nil || len(o.changedRows)+len(o.changedRuns) > 0 {
 		o.Abandon()
 		o.source.Refuse(responder, protocol.NotLeader)
 		return
@@ -112,9 +137,16 @@ func (o *OutgoingMove) recordWrites(writes []protocol.Write, commitTimestamp hlc
 		if o.hasOverflowed || !coversKeyOf(o.Span, write.GetSpan()) {
 			continue
 		}
-		if write.Kind == protocol.Bulk || len(o.changedRows) >= maxChangedRowCount {
+		if len(o.changedRows)+len(o.changedRuns) >= maxChangedRowCount {
 			o.hasOverflowed = true
 			return
+		}
+		if write.Kind == protocol.Bulk {
+			moved, _ := kv.GetIndexSpan(write.Key[:kv.IndexPrefixLength], o.Span)
+			_, moved, _ = moved.Cut(write.GetSpan())
+			moved = kv.Span{Start: bytes.Clone(moved.Start), End: bytes.Clone(moved.End)}
+			o.changedRuns = append(o.changedRuns, runChange{moved, commitTimestamp})
+			continue
 		}
 		change := o.changedRows[string(write.Key)]
 		change.columns |= write.Changed
@@ -136,6 +168,23 @@ func (o *OutgoingMove) TakeChanges(minCount int, now hlc.Timestamp) (writes []pr
 		}
 	}
 	return writes
+}
+
+// TakeChangedSpans is TakeChanges for runs. The spans are sorted and disjoint, and each lies in one index.
+func (o *OutgoingMove) TakeChangedSpans(now hlc.Timestamp) (spans []kv.Span) {
+	slices.SortFunc(o.changedRuns, func(a, b runChange) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	o.changedRuns = slices.DeleteFunc(o.changedRuns, func(change runChange) bool {
+		switch last := len(spans) - 1; {
+		case change.timestamp >= now:
+			return false
+		case last < 0 || !spans[last].Contains(change.span.Start):
+			spans = append(spans, change.span)
+		case !spans[last].Contains(change.span.End):
+			spans[last].End = change.span.End
+		}
+		return true
+	})
+	return spans
 }
 
 // Freeze sets the freeze level, and reports whether prepares that it covers are still pending.

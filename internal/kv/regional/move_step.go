@@ -8,7 +8,7 @@ import (
 	"regionsql/internal/kv/replica"
 )
 
-// moveCommand logs a step of a move. Its rows become ordinary versions at timestamp, so flushing,
+// moveCommand logs a step of a move. Its writes become ordinary versions and overlays at timestamp, so flushing,
 // recovery and snapshots need nothing special; they are invisible while the group does not own them.
 type moveCommand struct {
 	protocol.MoveRequest
@@ -25,23 +25,20 @@ func (s *moveCommand) Code(c *codec.Codec) {
 }
 
 // ProposeMoveStep logs request. The request carried its sender's clock, so the command's timestamp is
-// above the changes that it imports, and above every read that the source served. A purge deletes the rows
-// of purged, which the host has read in this period of leadership.
+// above the changes that it imports, and above every read that the source served. A purge clears the spans
+// of purged, which the host has listed in this period of leadership. tag is that of a preload, or nil.
 func (m *Machine) ProposeMoveStep(
-	request *protocol.MoveRequest, purged protocol.Page, responder protocol.Responder, now replica.Instant,
+	request *protocol.MoveRequest, purged []kv.Span, tag []byte, responder protocol.Responder, now replica.Instant,
 ) {
 	if !now.HasLease {
 		m.Refuse(responder, protocol.NotLeader)
 		return
 	}
 	step := &moveCommand{*request, now.Timestamp, new(protocol.Response)}
-	if step.Step == protocol.MovePurge {
-		for _, pair := range purged.Pairs {
-			step.Writes = append(step.Writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns})
-		}
-		step.response.Pages = []protocol.Page{{Boundary: purged.Boundary}}
+	for _, span := range purged {
+		step.Writes = append(step.Writes, protocol.NewClear(span))
 	}
-	isReady := len(step.Writes) == 0 || m.HasBackgroundMemory()
+	isReady := len(request.Writes) == 0 || m.AcceptsRun(request.Writes[0].Key)
 	if isReady && step.Step == protocol.MoveAcquire && step.Position.Compare(m.lastMoveStep) > 0 {
 		isReady = m.releaseMovedLocks(step.Span, now.Timestamp)
 	}
@@ -49,6 +46,7 @@ func (m *Machine) ProposeMoveStep(
 		m.Refuse(responder, protocol.NotReady)
 		return
 	}
+	m.AppendPreloadTag(tag)
 	m.proposeMoveCommand(step, responder)
 }
 
@@ -62,25 +60,29 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 	if order < 0 && step.response != nil {
 		step.response.Status = protocol.Expired
 	}
-	// A repeated purge has found further rows, which its response counts as deleted.
-	if order < 0 || (order == 0 && step.Step != protocol.MovePurge) {
+	// Formats before 5 purged one page per step, and a repetition could have further rows.
+	if order < 0 || (order == 0 && step.Step != protocol.MovePurge && step.Step != protocol.MoveIngest) {
 		return
 	}
+	previousStepAt := m.lastMoveStepAt
 	m.lastMoveStep = step.Position
 	m.lastMoveStepAt = step.timestamp
 	m.released = nil
 	m.Versions.Install(step.Writes, step.timestamp, step.timestamp)
 	switch step.Step {
 	case protocol.MoveRelease:
-		m.Owned = m.Owned.Remove(step.Span)
+		m.ReleaseSpan(step.Span, step.timestamp)
 		m.released = replica.Ownership{{Span: step.Span, Since: step.timestamp}}
 		if m.leadership != nil {
 			m.leadership.outgoing = nil
 			m.releaseMovedLocks(step.Span, now)
 		}
 	case protocol.MoveAcquire:
-		changesSince := min(step.ChangesSince, step.timestamp)
-		m.Owned = m.Owned.Add(replica.OwnedSpan{Span: step.Span, Since: step.timestamp, ChangesSince: changesSince})
+		acquired := replica.OwnedSpan{Span: step.Span, Since: step.timestamp, ChangesSince: min(step.ChangesSince, step.timestamp)}
+		if step.ChangesSince != hlc.MaxTimestamp {
+			acquired.CompleteSince = previousStepAt
+		}
+		m.Owned = m.Owned.Add(acquired)
 	}
 }
 

@@ -65,11 +65,7 @@ func (s *State) CheckStageable(request *protocol.StageRequest, now Instant) prot
 	if !now.HasLease {
 		return protocol.NotLeader
 	}
-	var first protocol.ChunkReader
-	if len(request.Chunks) > 0 {
-		first.Rest = request.Chunks[0]
-	}
-	if first.Next(); !s.AcceptsRun(first.Key) {
+	if !s.AcceptsRun(request.GetSpan().Start) {
 		return protocol.Throttled
 	}
 	return protocol.OK
@@ -83,6 +79,7 @@ func (s *State) Stage(request *protocol.StageRequest, tag []byte, responder prot
 		return
 	}
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
+	s.recordBulkUse(request.Txn, request.GetSpan(), now.Timestamp)
 	s.AppendPreloadTag(tag)
 	command := &stageCommand{*request, s.machine.TakeWriteTimestamp(now.Timestamp)}
 	s.Propose(Proposal{command, responder, &protocol.Response{Timestamp: owner.CreatedAt}}, now.Timestamp)

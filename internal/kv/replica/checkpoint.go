@@ -72,7 +72,7 @@ func (s *State) LoadCheckpoint(stored storage.State, body CheckpointBody) error 
 	}
 	s.IsLoaded = true
 	s.AppliedIndex = stored.Index
-	s.Owned = loaded.owned
+	s.Owned, s.pastOwnerships = loaded.owned, nil
 	return nil
 }
 

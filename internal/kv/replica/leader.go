@@ -21,7 +21,10 @@ const (
 // Leader is the unreplicated state of one period of leadership.
 type Leader struct {
 	Locks lock.Table
-	log   proposalLog
+	// RefusesBulk, unless nil, reports whether bulk transactions must wait before they first use a span.
+	RefusesBulk func(kv.Span) bool
+	bulkUses    map[protocol.TxnID]*bulkUse
+	log         proposalLog
 	// commitWaits is sorted by timestamp.
 	commitWaits []commitWait
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -18,6 +19,9 @@ type OwnedSpan struct {
 	// ChangesSince is at most Since. Each change that the previous owner committed above it has a
 	// version here, with the same columns and a timestamp between its own and Since.
 	ChangesSince hlc.Timestamp
+	// CompleteSince, unless zero, is below Since and above every change of the previous owner. The group has had all
+	// rows from then on. It is not stored.
+	CompleteSince hlc.Timestamp
 }
 
 func (s *OwnedSpan) Code(c *codec.Codec) {
@@ -44,6 +48,7 @@ func (o Ownership) Find(span kv.Span) (owned OwnedSpan, isOwned bool) {
 		}
 		owned.Since = max(owned.Since, candidate.Since)
 		owned.ChangesSince = max(owned.ChangesSince, candidate.ChangesSince)
+		owned.CompleteSince = max(owned.CompleteSince, cmp.Or(candidate.CompleteSince, candidate.Since))
 		start = candidate.Span.End
 		if bytes.Compare(end, start) <= 0 {
 			return owned, true
@@ -76,6 +81,36 @@ func (o Ownership) Add(added OwnedSpan) Ownership {
 	extended := append(o.Remove(added.Span), added)
 	slices.SortFunc(extended, func(a, b OwnedSpan) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
 	return extended
+}
+
+// maxPastOwnerships bounds the releases across which a replica serves older snapshots.
+const maxPastOwnerships = 1024
+
+// pastOwnership is what a group owned just before a release.
+type pastOwnership struct {
+	owned      Ownership
+	releasedAt hlc.Timestamp
+}
+
+// ReleaseSpan ends the ownership of span at timestamp.
+func (s *State) ReleaseSpan(span kv.Span, timestamp hlc.Timestamp) {
+	s.pastOwnerships = append(s.pastOwnerships[len(s.pastOwnerships)/maxPastOwnerships:], pastOwnership{s.Owned, timestamp})
+	s.Owned = s.Owned.Remove(span)
+}
+
+// HasReleasedSince reports whether a snapshot at timestamp may need a span that the group has released.
+func (s *State) HasReleasedSince(timestamp hlc.Timestamp) bool {
+	return len(s.pastOwnerships) > 0 && s.pastOwnerships[len(s.pastOwnerships)-1].releasedAt >= timestamp
+}
+
+// wasOwned reports whether the group owned span from first through last, and has released a span since.
+func (s *State) wasOwned(span kv.Span, first, last hlc.Timestamp) bool {
+	index := sort.Search(len(s.pastOwnerships), func(i int) bool { return s.pastOwnerships[i].releasedAt >= last })
+	if index == len(s.pastOwnerships) {
+		return false
+	}
+	owned, isOwned := s.pastOwnerships[index].owned.Find(span)
+	return isOwned && owned.CompleteSince <= first
 }
 
 // getInitialOwnership returns what a group owns before its first log entry.

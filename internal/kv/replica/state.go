@@ -107,6 +107,8 @@ type State struct {
 	IsLoaded     bool
 	AppliedIndex uint64
 	Owned        Ownership
+	// pastOwnerships has the releases since Load, in order.
+	pastOwnerships []pastOwnership
 	// Leader is nil unless this replica is leading.
 	Leader *Leader
 

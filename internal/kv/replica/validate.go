@@ -30,6 +30,10 @@ func (s *State) CheckWritable(reads []protocol.Read, writes []protocol.Write, no
 		if !isOwned {
 			return protocol.NotOwner
 		}
+		if write := &writes[i]; write.Run != nil && !write.IsStagedRun() &&
+			!(s.AcceptsRun(write.Key) && s.tryAdmitBulk(write.Run.Txn, write.GetSpan(), now.Timestamp)) {
+			return protocol.Throttled
+		}
 	}
 	if len(writes) > 0 && s.Versions.ByteCount() > maxUnflushedBytes {
 		return protocol.Throttled

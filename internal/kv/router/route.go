@@ -2,9 +2,11 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/topology"
 )
 
 // RouteKey returns the group that the directory assigns key to, or zero if this node does not know
@@ -17,6 +19,11 @@ func (r *Router) RouteKey(key []byte) kv.GroupID {
 // RouteSpan returns the group of the first keys of span in scan order, and the key at which another
 // group takes over, or nil.
 func (r *Router) RouteSpan(span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
+	return r.RouteSpanIn(nil, span, reverse)
+}
+
+// RouteSpanIn is RouteSpan by the directory of past, unless that is nil.
+func (r *Router) RouteSpanIn(past *topology.Topology, span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
 	if kv.GetPartition(span.Start).Home == kv.GlobalHome {
 		return kv.GlobalGroup, nil
 	}
@@ -26,13 +33,14 @@ func (r *Router) RouteSpan(span kv.Span, reverse bool) (group kv.GroupID, bounda
 	if !span.IsPoint() {
 		end = kv.AppendRoutingKey(endBuffer[:0], span.End)
 	}
-	topology := r.GetTopology()
-	entry := topology.FindEntry(start)
+	current := r.GetTopology()
+	directory := cmp.Or(past, current)
+	entry := directory.FindEntry(start)
 	if reverse {
-		entry = topology.FindEntryBefore(end)
+		entry = directory.FindEntryBefore(end)
 	}
 	switch {
-	case entry == nil || topology.IsFenced(entry.Group):
+	case entry == nil || current.IsFenced(entry.Group):
 		return 0, nil
 	case bytes.Compare(entry.Span.End, end) < 0:
 		boundary = entry.Span.End

@@ -17,6 +17,7 @@ type readRouting struct {
 	avoidsReplicas bool
 	// readsGlobalAtLeader is set once this node has lacked the global rows of a bounded-stale snapshot.
 	readsGlobalAtLeader bool
+	formerOwners        formerOwners
 }
 
 // pickReplicas decides who serves a read without locks. The default is the group's leader.

@@ -9,12 +9,18 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
 )
 
 // splitByGroup calls visit with each part of read that lies in one group.
 func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
+	g.splitByGroupIn(nil, read, visit)
+}
+
+// splitByGroupIn is splitByGroup by the directory of past, unless that is nil.
+func (g *Gateway) splitByGroupIn(past *topology.Topology, read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
 	for cursor := (protocol.Cursor{Span: read.Span}); cursor.Span.Start != nil; {
-		group, boundary := g.router.RouteSpan(cursor.Span, false)
+		group, boundary := g.router.RouteSpanIn(past, cursor.Span, false)
 		read.Span, cursor.Span = cursor.Split(boundary)
 		visit(group, read)
 	}
@@ -104,7 +110,7 @@ func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route
 		route(batch)
 		if err := t.runReadBatch(ctx, batch); err != nil {
 			return nil, err
-		} else if batch.divideIfTooLarge() {
+		} else if batch.divideIfTooLarge() || t.tryOtherOwners(batch) {
 			continue
 		}
 		// TooOld for a check means only that the versions are flushed, which a comparison of values follows.
@@ -183,7 +189,7 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 	sources := make([]*readCall, len(reads))
 	batch, err := t.readAt(ctx, timestamp, func(batch *readBatch) {
 		for i, read := range reads {
-			group, boundary := t.gateway.router.RouteSpan(read.Span, false)
+			group, boundary := t.routeSpan(batch, read.Span, false)
 			c := batch.findCall(group, read.Span.Start)
 			c.read.Columns |= read.Columns
 			if read.Span.IsPoint() {

@@ -17,7 +17,6 @@ const (
 	// targetPin is where the snapshot is moving to.
 	targetPin
 	refreshTargetPin
-	moveDelayPin
 	pinCount
 )
 

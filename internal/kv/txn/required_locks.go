@@ -64,7 +64,7 @@ func (t *transaction) verifyLockedStorage(ctx context.Context) error {
 
 // addCheck adds each group's part of read to the checks of batch.
 func (t *transaction) addCheck(batch *readBatch, read protocol.Read) {
-	t.gateway.splitByGroup(read, func(group kv.GroupID, part protocol.Read) {
+	t.gateway.splitByGroupIn(t.routing.formerOwners.findDirectory(&batch.template), read, func(group kv.GroupID, part protocol.Read) {
 		c := batch.findCall(group, part.Span.Start)
 		c.read.Checks = append(c.read.Checks, part)
 	})

@@ -61,6 +61,9 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	if err := t.calls.WaitForClock(ctx); err != nil {
 		return err
 	}
+	if t.id.Start == 0 {
+		t.routing.formerOwners.reassignmentCount = host.GetTopology().ReassignmentCount
+	}
 	now := host.Clock.Now()
 	limit := max(now, host.Clock.GetUncertaintyLimit())
 	if err := host.Clock.Check(); err != nil {

@@ -42,7 +42,7 @@ func (t *transaction) RequireSnapshot(ctx context.Context, requirement kv.Snapsh
 		}
 		return t.gateway.commitWait(ctx, t.snapshot.timestamp)
 	case kv.PinnedSnapshot:
-		if err := t.delayRangeMoves(ctx); err != nil {
+		if err := t.prepareToRead(ctx, true); err != nil {
 			return err
 		}
 		return t.pinSnapshot(ctx)

@@ -7,8 +7,6 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv/move"
-	"regionsql/internal/kv/protocol"
 )
 
 const pinPollInterval = 20 * time.Millisecond
@@ -25,18 +23,4 @@ func (h *Host) WaitForPin(ctx context.Context, pinned hlc.Timestamp, timeout tim
 		}
 	}
 	return false, err
-}
-
-// WaitForHandOvers waits until the global log has pinned, a pin of this node that is older than protocol.FlushDelay,
-// and then for the hand-overs that may have checked for long readers before that. Both waits are bounded.
-func (h *Host) WaitForHandOvers(ctx context.Context, pinned hlc.Timestamp) error {
-	if _, err := h.WaitForPin(ctx, pinned, protocol.FlushDelay); err != nil {
-		return err
-	}
-	for _, partition := range h.GetTopology().Partitions {
-		if len(partition.Moves) > 0 {
-			return ctxtime.Sleep(ctx, move.GetHandOverDuration(h.Clock.MaxOffset()))
-		}
-	}
-	return nil
 }
