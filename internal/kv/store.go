@@ -44,6 +44,9 @@ type Store interface {
 	// EnsurePartitions creates the first group of each regional partition that lacks one. A schema
 	// change calls it before the partition's first use. It is idempotent and not transactional.
 	EnsurePartitions(ctx context.Context, partitions []Partition) error
+	// PlaceEmptySpan gives span, routing keys that a load is about to fill, to other nodes of its region than the keys
+	// before it, if there are any. It is only a hint, so it reports no failure.
+	PlaceEmptySpan(ctx context.Context, span Span)
 	// ClearIndex reclaims the rows under an index prefix that no committed schema references any
 	// more and that is never reused. Open snapshots still see the rows.
 	ClearIndex(ctx context.Context, prefix []byte) error

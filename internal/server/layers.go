@@ -214,6 +214,7 @@ func (n *instance) openGateway(self *identity, l *layers) {
 		EnsurePartitions: func(ctx context.Context, partitions []kv.Partition) error {
 			return l.placement.EnsurePartitions(ctx, partitions)
 		},
+		PlaceEmptySpan: func(ctx context.Context, span kv.Span) { l.placement.PlaceEmptySpan(ctx, span) },
 	})
 	// Commits ignore their clients' cancellation, so they must end before the SQL server can close.
 	context.AfterFunc(n.ctx, l.gateway.Close)

@@ -81,6 +81,9 @@ func (s *Store) GetRegionName(region kv.RegionID) string { return s.regions[regi
 // LocalRegion implements kv.Store.
 func (s *Store) LocalRegion() kv.RegionID { return s.region }
 
+// PlaceEmptySpan implements kv.Store. There is only one node.
+func (s *Store) PlaceEmptySpan(context.Context, kv.Span) {}
+
 // EnsurePartitions implements kv.Store. Every partition exists.
 func (s *Store) EnsurePartitions(context.Context, []kv.Partition) error { return nil }
 

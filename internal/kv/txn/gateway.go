@@ -31,6 +31,7 @@ import (
 type Config struct {
 	Host             *host.Host
 	EnsurePartitions func(context.Context, []kv.Partition) error
+	PlaceEmptySpan   func(context.Context, kv.Span)
 	// MemoryBudgetBytes is the size at which a transaction becomes a bulk transaction. Zero is 4 MiB.
 	MemoryBudgetBytes int
 	// HasDiskSpace, unless nil, reports whether a bulk transaction's temporary file may grow. isGrowth is false
@@ -43,6 +44,7 @@ type Gateway struct {
 	host              *host.Host
 	router            *router.Router
 	ensurePartitions  func(context.Context, []kv.Partition) error
+	placeEmptySpan    func(context.Context, kv.Span)
 	memoryBudgetBytes int
 	registry          registry
 	batchLimiter      batchLimiter
@@ -62,7 +64,10 @@ type Gateway struct {
 
 // NewGateway returns the gateway of config.Host's node.
 func NewGateway(config Config) *Gateway {
-	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchLimiter: newBatchLimiter()}
+	g := &Gateway{
+		host: config.Host, ensurePartitions: config.EnsurePartitions, placeEmptySpan: config.PlaceEmptySpan,
+		batchLimiter: newBatchLimiter(),
+	}
 	g.router, g.hasDiskSpace = config.Host.Router, config.HasDiskSpace
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
@@ -89,6 +94,9 @@ func (g *Gateway) GetRegionName(region kv.RegionID) string {
 
 // LocalRegion implements kv.Store.
 func (g *Gateway) LocalRegion() kv.RegionID { return g.host.Region }
+
+// PlaceEmptySpan implements kv.Store.
+func (g *Gateway) PlaceEmptySpan(ctx context.Context, span kv.Span) { g.placeEmptySpan(ctx, span) }
 
 // EnsurePartitions implements kv.Store.
 func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kv.Partition) error {

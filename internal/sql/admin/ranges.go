@@ -150,7 +150,7 @@ func buildRoutingKey(c *builtin.Context, arguments []types.Value) ([]byte, error
 		}
 		routingKey = types.AppendKey(routingKey, value, column.Order)
 	}
-	return getKeyspaces(resolver.Catalog, regions).alignKey(routingKey), nil
+	return table.GetKeyspaces(resolver.Catalog, regions).AlignKey(routingKey), nil
 }
 
 // declareKeyFunction registers eval, which receives the arguments after the table as text. Their

@@ -43,7 +43,8 @@ type restore struct {
 	relations map[schema.OID]*schema.Table
 	job       *jobs.AttachedJob
 	// homes are those of the batches so far.
-	homes []kv.RegionID
+	homes   []kv.RegionID
+	stripes map[kv.Partition]*partitionStripes
 	// regions and regionGeneration are those of the cluster when the restore began.
 	regions          []string
 	regionGeneration int64
@@ -55,7 +56,7 @@ type restore struct {
 func Restore(
 	ctx context.Context, store kv.Store, registry *jobs.Registry, input io.Reader, warn func(line string),
 ) (rowCount int64, err error) {
-	r := &restore{store: store}
+	r := &restore{store: store, stripes: map[kv.Partition]*partitionStripes{}}
 	if r.reader, err = newReader(input); err != nil {
 		return 0, err
 	}
@@ -196,6 +197,7 @@ func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
 		}
 		r.homes = schema.SetMembership(r.homes, r.convertPartition(kv.GetPartition(next.prefix)).Home, true)
 		rowCount += int64(countRows(next, index))
+		r.maybeStartStripe(ctx, next, index)
 		tasks.Go(func() error { return r.commitBatch(ctx, next, index) })
 		err = context.Cause(ctx)
 	}
