@@ -35,8 +35,12 @@ type Batch struct {
 	Pass int
 	// Counters start empty, and are added to those of the job if the transaction commits.
 	Counters map[string]int64
+	// Entries, unless nil, takes the entries that the batch would write. Its transaction is then read-only.
+	Entries *EntryList
 
 	keys [][]byte
+	// pairs replaces keys if Entries is set.
+	pairs []kv.Pair
 	// locksExclusively is set after repeated conflicts. A shared lock does not wait for a writer that
 	// has not prepared, and then deadlocks with it on the row's new entries.
 	locksExclusively bool
@@ -96,6 +100,9 @@ func (b *Batch) AdjustOptions(options kv.ReadOptions) kv.ReadOptions {
 // ReadRows returns the rows of b that still exist. A whole batch reads them as one span, which takes one lock and one
 // validation. If an insert conflicts with that, its parts read only their keys.
 func (b *Batch) ReadRows(ctx context.Context, txn kv.Txn, options kv.ReadOptions) ([]kv.Pair, error) {
+	if b.Entries != nil {
+		return b.pairs, nil
+	}
 	options = b.AdjustOptions(options)
 	pairs := make([]kv.Pair, 0, len(b.keys))
 	if len(b.keys) == maxBatchRows && options.Lock == kv.NoLock {

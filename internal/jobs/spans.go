@@ -22,6 +22,9 @@ type Pass struct {
 	Spans []kv.Span
 	// IsReadOnly promises that the batches neither write nor lock.
 	IsReadOnly bool
+	// IsSorted lets the workers commit the entries that the batches derive as sorted runs (sorted.go). Writers must
+	// maintain those entries and their deletion logs.
+	IsSorted bool
 	// LockTimeout, if positive, bounds each lock wait of a batch. The job then fails with 55P03.
 	LockTimeout time.Duration
 	// StartsOnGateway sends the first request for each span to the node that created the job. The rows of a small
@@ -157,7 +160,7 @@ type leaderHints map[kv.GroupID]kv.NodeID
 func (d *dispatcher) sendRequest(t *task, hints leaderHints) *jobspb.WorkResponse {
 	request := &jobspb.WorkRequest{
 		Job: d.record.Id, Epoch: d.record.Epoch, Pass: d.passIndex, IsReadOnly: d.pass.IsReadOnly,
-		LockTimeoutNanoseconds: int64(d.pass.LockTimeout),
+		LockTimeoutNanoseconds: int64(d.pass.LockTimeout), IsSorted: d.pass.IsSorted,
 	}
 	router := d.registry.config.Router
 	if router == nil {

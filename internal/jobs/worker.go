@@ -50,8 +50,9 @@ type worker struct {
 	kind    *Kind
 	request *jobspb.WorkRequest
 	// unread is the part of the request's span after the keys of batches.
-	unread  kv.Span
-	batches []*startedBatch
+	unread   kv.Span
+	deadline time.Time
+	batches  []*startedBatch
 }
 
 // startedBatch outlives the keys of a Batch.
@@ -107,10 +108,13 @@ func (w *worker) describeProgress() *jobspb.WorkResponse {
 // readPage returns the first rows of scan, and none only if its span has none.
 func (w *worker) readPage(ctx context.Context, scan kv.Scan) (pairs []kv.Pair, err error) {
 	err = w.registry.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		scans, byteCount := []kv.Scan{scan}, 0
+		scans, byteCount, options := []kv.Scan{scan}, 0, kv.ReadOptions{}
+		if w.request.IsSorted {
+			options.Columns = kv.AllColumns
+		}
 		for pairs = nil; !scans[0].Done && len(pairs) < scan.Limit && byteCount < maxBatchBytes; {
 			scans[0].Limit = scan.Limit - len(pairs)
-			if err := txn.Scan(ctx, scans, kv.ReadOptions{}); err != nil {
+			if err := txn.Scan(ctx, scans, options); err != nil {
 				return err
 			}
 			pairs, byteCount = append(pairs, scans[0].Pairs...), byteCount+countBytes(scans[0].Pairs)
@@ -144,9 +148,13 @@ func (w *worker) excludeLaterKeys(ctx context.Context) error {
 // runBatches returns once no batch is running. After a failure it starts no further one, and cancels the others.
 func (w *worker) runBatches(ctx context.Context) error {
 	batches, ctx := errgroup.WithContext(ctx)
+	start := w.startBatch
+	if w.deadline = time.Now().Add(workDuration); w.request.IsSorted {
+		start = w.startSortedBatch
+	}
 	batches.Go(func() error {
-		for startTime := time.Now(); !w.unread.IsEmpty() && time.Since(startTime) < workDuration; {
-			if err := w.startBatch(ctx, batches); err != nil {
+		for w.mayReadMore() {
+			if err := start(ctx, batches); err != nil {
 				return err
 			}
 		}
@@ -154,6 +162,8 @@ func (w *worker) runBatches(ctx context.Context) error {
 	})
 	return batches.Wait()
 }
+
+func (w *worker) mayReadMore() bool { return !w.unread.IsEmpty() && time.Now().Before(w.deadline) }
 
 func (w *worker) startBatch(ctx context.Context, batches *errgroup.Group) error {
 	pairs, err := w.readPage(ctx, kv.Scan{Span: w.unread, Limit: maxBatchRows})

@@ -87,6 +87,9 @@ type TxnOptions struct {
 	IsInteractive bool
 	// ForbidsBulk keeps all writes in the commit record's log entry, where the global state machine sees each one.
 	ForbidsBulk bool
+	// CommitsRuns commits many writes to one regional index as one sorted run. That costs the replicas much less, but
+	// locks and conflicts with all keys between them.
+	CommitsRuns bool
 	// AllowsOversizedRows raises MaxRowBytes by MaxRowGrowthBytes, for rows that an earlier release stored.
 	AllowsOversizedRows bool
 	// ProcessID names the client's session in each Lock of the transaction.

@@ -7,11 +7,12 @@
 package jobspb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -610,6 +611,7 @@ type WorkRequest struct {
 	IsReadOnly             bool                   `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	Span                   *Span                  `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	LockTimeoutNanoseconds int64                  `protobuf:"varint,6,opt,name=lock_timeout_nanoseconds,json=lockTimeoutNanoseconds,proto3" json:"lock_timeout_nanoseconds,omitempty"`
+	IsSorted               bool                   `protobuf:"varint,7,opt,name=is_sorted,json=isSorted,proto3" json:"is_sorted,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -684,6 +686,13 @@ func (x *WorkRequest) GetLockTimeoutNanoseconds() int64 {
 		return x.LockTimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *WorkRequest) GetIsSorted() bool {
+	if x != nil {
+		return x.IsSorted
+	}
+	return false
 }
 
 // WorkResponse describes the progress of a WorkRequest, also if it has an error.
@@ -820,7 +829,7 @@ const file_jobs_proto_rawDesc = "" +
 	"\tremaining\x18\x02 \x03(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x03 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12&\n" +
 	"\x0frows_per_second\x18\x04 \x01(\x01R\rrowsPerSecond\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xcf\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xec\x01\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x03R\x03job\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x12\n" +
@@ -828,7 +837,8 @@ const file_jobs_proto_rawDesc = "" +
 	"\fis_read_only\x18\x04 \x01(\bR\n" +
 	"isReadOnly\x12(\n" +
 	"\x04span\x18\x05 \x01(\v2\x14.regionsql.jobs.SpanR\x04span\x128\n" +
-	"\x18lock_timeout_nanoseconds\x18\x06 \x01(\x03R\x16lockTimeoutNanoseconds\"\xb7\x01\n" +
+	"\x18lock_timeout_nanoseconds\x18\x06 \x01(\x03R\x16lockTimeoutNanoseconds\x12\x1b\n" +
+	"\tis_sorted\x18\a \x01(\bR\bisSorted\"\xb7\x01\n" +
 	"\fWorkResponse\x122\n" +
 	"\tremaining\x18\x01 \x01(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x02 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12+\n" +

@@ -184,11 +184,8 @@ func (s *stager) add(write *protocol.Write) {
 	}
 	if bytes.Compare(write.Key, s.limit) >= 0 {
 		s.closeRun()
-		rest := kv.Span{Start: write.Key, End: kv.PrefixSpan(write.Key[:kv.IndexPrefixLength]).End}
 		s.run, s.builder = &protocol.Run{Txn: s.txn.id, FirstChunkNumber: s.chunkCount}, protocol.RunBuilder{}
-		if s.run.Group, s.limit = s.txn.gateway.router.RouteSpan(rest, false); s.limit == nil {
-			s.limit = rest.End
-		}
+		s.run.Group, s.limit = s.txn.routeRun(write.Key)
 	}
 	s.builder.Add(write)
 	s.queueChunks()

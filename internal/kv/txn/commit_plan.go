@@ -47,7 +47,10 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 			prepare.Reads = append(reserveCapacity(&memory.reads, prepare.Reads, remainingCount), part)
 		})
 	}
-	if t.isBulk() {
+	if t.options.CommitsRuns && !t.isBulk() {
+		stagedWrites = t.buildInlineRuns()
+	}
+	if t.isBulk() || t.options.CommitsRuns {
 		for _, write := range stagedWrites {
 			t.assignWrite(&plan, write)
 		}

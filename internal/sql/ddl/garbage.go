@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -26,6 +27,11 @@ func ListStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 		if version.Sequence != nil {
 			storage = append(storage, table.ListSequenceKeys(version.Sequence)...)
 			storage = append(storage, table.ListLimitKeys(version.OID)...)
+		}
+		for _, index := range dml.ListSortedIndexes(version, regions) {
+			for _, span := range index.ListSpans() {
+				storage = append(storage, kv.AppendDeletionLogKey(nil, span.Start))
+			}
 		}
 		for _, index := range table.NewLayout(version, regions).Indexes {
 			for _, span := range index.ListSpans() {

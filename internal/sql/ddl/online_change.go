@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -130,6 +131,7 @@ func (m *Manager) runOnlineChange(ctx context.Context, job *jobs.Execution) erro
 	pgerror.Must(job.ProcessSpans(ctx, jobs.Pass{
 		Spans: listRowSpans(source, m.getRegions(catalog)), IsReadOnly: !change.WritesRows,
 		LockTimeout: time.Duration(change.LockTimeoutNanoseconds), StartsOnGateway: drawsSequenceValues(source),
+		IsSorted: len(change.ForeignKeys) == 0 && len(dml.ListSortedIndexes(source, m.getRegions(catalog))) > 0,
 	}))
 	return m.config.Sessions.RunRequest(ctx, change.Session, m.loadCatalog(ctx, job), change.Statement,
 		func(request *Request) error {
@@ -193,6 +195,10 @@ func (m *Manager) processChangeBatch(ctx context.Context, txn kv.Txn, batch *job
 	ordered := &orderedLockTxn{Txn: txn}
 	environment, execution := m.newBatchContext(ctx, ordered, change.Session, catalog)
 	setStartTime(execution, source)
+	if batch.Entries != nil {
+		rows := pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{}))
+		return dml.DeriveEntries(environment, execution, source, rows, batch.Entries.Add)
+	}
 	pass := rowPass{NeedsBackfill: change.NeedsBackfill}
 	for _, key := range source.ListEnforcedForeignKeys() {
 		if slices.Contains(change.ForeignKeys, key.OID) {

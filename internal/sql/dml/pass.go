@@ -15,16 +15,14 @@ type RowReader func(options kv.ReadOptions, visit func(kv.Pair) error) error
 // reads only the columns that the change needs, so it does not conflict with updates of others. Index expressions,
 // checks and generated columns are evaluated as the table's owner, whoever has started the change.
 func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Table, rows RowReader) error {
-	scope := plan.NewScope(environment)
-	w, err := getWriter(scope, source)
+	b, err := newBackfillWriter(environment, c, source)
 	if err != nil {
 		return err
 	}
-	b := new(rowWriter).attach(w.getBatch(scope.NewState(c)))
-	b.isBackfill, w.writesNewRows = true, true
 	if c.Host != nil {
 		defer c.Host.RestrictTo(source.Owner)()
 	}
+	w := b.writer
 	decoder, lock := w.layout.Primary().NewDecoder(w.rebuild.readOrdinals), kv.NoLock
 	if len(w.rebuild.fills) > 0 {
 		decoder, lock = w.layout.Primary().NewFullDecoder(), kv.LockWait
@@ -39,6 +37,17 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 		}
 		return b.flushIfFull()
 	}))
+}
+
+func newBackfillWriter(environment *plan.Environment, c *exec.Context, source *schema.Table) (*rowWriter, error) {
+	scope := plan.NewScope(environment)
+	w, err := getWriter(scope, source)
+	if err != nil {
+		return nil, err
+	}
+	b := new(rowWriter).attach(w.getBatch(scope.NewState(c)))
+	b.isBackfill, w.writesNewRows = true, true
+	return b, nil
 }
 
 // ValidateForeignKey checks that rows, which belong to reference.Child, have

@@ -35,7 +35,8 @@ type rebuild struct {
 	readOrdinals []int
 	readColumns  kv.ColumnSet
 	// localIndexes are the target indexes whose keys cannot have a duplicate in another home.
-	localIndexes map[schema.OID]bool
+	localIndexes  map[schema.OID]bool
+	logsDeletions bool
 }
 
 // rebuiltRow replaces the target entries of one row. A primary entry comes first.
@@ -67,9 +68,9 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 	needed := r.removeEnforcedRules(source.table)
 	r.localIndexes = map[schema.OID]bool{}
 	for _, index := range change.Target.Indexes {
-		r.localIndexes[index.OID] = index.Hidden || isUniquenessImplied(source.table, index) ||
-			hasRandomFill(source.table, index)
+		r.localIndexes[index.OID] = isUniqueWithinHome(source.table, index)
 	}
+	r.logsDeletions = len(ListSortedIndexes(source.table, scope.Environment.Regions)) > 0
 	scope = scope.NewSibling()
 	scope.AddRowAt(source.table, source.table.Name, source.firstSlot)
 	for _, ordinal := range needed {
@@ -90,6 +91,11 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 		r.readColumns |= source.table.Columns[ordinal].ID.Set()
 	}
 	return r, r.compileFills(scope, source.table)
+}
+
+// isUniqueWithinHome reports whether a key of the target index cannot have a duplicate in another home.
+func isUniqueWithinHome(source *schema.Table, index schema.Index) bool {
+	return index.Hidden || isUniquenessImplied(source, index) || hasRandomFill(source, index)
 }
 
 // isUniquenessImplied reports whether a unique index of source, which writers still enforce across homes,
@@ -174,7 +180,7 @@ func (b *batch) runAsAuthor(evaluate func() error) error {
 	return evaluate()
 }
 
-// rebuildMemory spares a rebuilt row allocations of its own. The arenas are never reset.
+// rebuildMemory spares a rebuilt row allocations of its own. Only DeriveEntries resets the arenas.
 type rebuildMemory struct {
 	row     []types.Value
 	bytes   arena.Arena[byte]
@@ -292,6 +298,9 @@ func (b *batch) flushRebuiltRows() error {
 }
 
 func (b *batch) deleteRebuiltEntries(o *entryOwners, row *rebuiltRow) error {
+	if err := b.logDeletions(row); err != nil {
+		return err
+	}
 	for _, entry := range row.oldEntries {
 		if entry.uniqueValues != nil {
 			owner := &o.owners[o.find(entry.key)]

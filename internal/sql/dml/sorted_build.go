@@ -1,0 +1,67 @@
+package dml
+
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+// ListSortedIndexes returns the indexes that source.Change builds from sorted entries, and whose writers therefore keep
+// a deletion log (S32). That is all of its new indexes, or none.
+func ListSortedIndexes(source *schema.Table, regions []string) (indexes []*table.Index) {
+	change := source.Change
+	if change == nil || len(change.Fill) > 0 || source.Locality.Kind == schema.Global {
+		return nil
+	}
+	for i, index := range table.NewLayout(change.Target, regions).Indexes {
+		if source.HasStorage(index.StorageID) {
+			continue
+		}
+		needsOtherHomes := index.Unique && index.SpansHomes && len(index.Layout.Homes) > 1 &&
+			!isUniqueWithinHome(source, change.Target.Indexes[i])
+		if index.IsPrimary() || needsOtherHomes {
+			return nil
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// DeriveEntries is Backfill for a change with ListSortedIndexes, but passes the entries to add instead of writing them.
+func DeriveEntries(
+	environment *plan.Environment, c *exec.Context, source *schema.Table, rows []kv.Pair,
+	add func(sourceKey, key []byte, value kv.Row, isUnique bool),
+) error {
+	b, err := newBackfillWriter(environment, c, source)
+	if err != nil {
+		return err
+	}
+	defer c.Host.RestrictTo(source.Owner)()
+	decoder := b.layout.Primary().NewDecoder(b.rebuild.readOrdinals)
+	for _, pair := range rows {
+		if err := decoder.Decode(pair.Key, pair.Row, b.oldRow); err != nil {
+			return err
+		}
+		_, entries, err := b.buildTargetEntries(b.oldRow, kv.GetPartition(pair.Key).Home, true)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			add(pair.Key, entry.key, entry.value, entry.uniqueValues != nil)
+		}
+		b.rebuildMemory.bytes.Reset()
+		b.rebuildMemory.entries.Reset()
+	}
+	return nil
+}
+
+// logDeletions records the old entries of row, whether or not the index has them yet.
+func (b *batch) logDeletions(row *rebuiltRow) (err error) {
+	for i := 0; i < len(row.oldEntries) && b.rebuild.logsDeletions && err == nil; i++ {
+		b.otherKey = kv.AppendDeletionLogKey(b.otherKey[:0], row.oldEntries[i].key)
+		err = b.state.Txn.Put(b.otherKey, kv.NewRow(nil), kv.AllColumns)
+	}
+	return err
+}
