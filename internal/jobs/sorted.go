@@ -22,7 +22,6 @@ import (
 // have changed by then. Its writer has recorded the keys of its old entries in the index's deletion log, which the
 // segment reads instead of the rows. The row of any entry that is in doubt goes through an ordinary batch (S32).
 const (
-	sortedPageRows = 2048
 	// A node has sortBufferCount buffers. Each is the memory limit divided by sortBufferDivisor, up to maxSortBufferBytes.
 	sortBufferCount    = 3
 	sortBufferDivisor  = 64
@@ -93,7 +92,7 @@ func (w *worker) fillSortBuffer(ctx context.Context, totals *jobspb.Totals) (*En
 	}
 	return list, w.runPaced(ctx, func(ctx context.Context, start func(int, func() error) error) error {
 		for {
-			pairs, err := w.readPage(ctx, kv.Scan{Span: w.unread, Limit: sortedPageRows})
+			pairs, err := w.readPage(ctx, kv.Scan{Span: w.unread, Limit: maxBatchRows})
 			if err != nil {
 				return err
 			} else if len(pairs) == 0 {

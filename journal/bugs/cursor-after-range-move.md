@@ -12,4 +12,4 @@ A view's snapshot does not move, so it got the same answer forever.
 
 **Cost.** Such a cursor fails even if none of its rows has changed.
 
-**Test.** `TestCursorFailsAtRowsThatMovedAfterItsSnapshot`.
+**Test.** `TestCursorKeepsItsSnapshotAcrossAMove` (the source of a move now serves the snapshot).

@@ -3,7 +3,7 @@ package main
 import "slices"
 
 // mutations lists every mutation, grouped by the layer whose code it changes.
-var mutations = slices.Concat(
+var mutations = slices.Concat(sortedRunMutations, 
 	queryMutations,
 	txnMutations,
 	readSetMutations,

@@ -38,6 +38,9 @@ func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
 
 func (o *overlay) isClear() bool { return len(o.isRewritten) == 0 }
 
+// isInline reports whether the run has carried its chunks, instead of naming staged ones.
+func (o *overlay) isInline() bool { return o.run.StagedAt == 0 }
+
 // installRun adds a committed write of kind protocol.Bulk.
 func (t *Table) installRun(write *protocol.Write, timestamp, preparedAt hlc.Timestamp) {
 	for chunk := range write.ListInlineChunks {
@@ -114,13 +117,18 @@ type chunkID struct {
 // expectedRowsPerChunk.
 const (
 	maxChunksPerPage     = 128
-	expectedRowsPerChunk = 16
+	expectedRowsPerChunk = 24
 )
 
 // findPageBoundary returns the boundary beyond which the page of cursor needs no stored row, or nil. Without it,
 // each page of a span that overlays fill with new rows would search the whole rest of the span for stored ones.
 func (s *overlaySet) findPageBoundary(cursor protocol.Cursor) (boundary []byte) {
-	chunkCount := min(2+cursor.Limit/expectedRowsPerChunk, maxChunksPerPage)
+	leadingKey := cursor.Span.Start
+	if cursor.Reverse {
+		leadingKey = cursor.Span.End
+	}
+	depth := max(len(s.listOverlapping(kv.Span{Start: leadingKey})), 1)
+	chunkCount := min(2+cursor.Limit/expectedRowsPerChunk/depth, maxChunksPerPage)
 	for _, o := range s.listOverlapping(cursor.Span) {
 		if o.isClear() {
 			continue

@@ -69,9 +69,10 @@ func (t *Table) AddUnrewrittenChunks(counts map[protocol.TxnID]int) {
 	}
 }
 
-// ListUnrewrittenChunkSpans returns, for each overlay that isSelected accepts, the span of its stored chunks from the
-// first remaining one on. The caller holds the mutex.
+// ListUnrewrittenChunkSpans returns spans with the stored chunks of the overlays that isSelected accepts, from the
+// first remaining one on. The many inline runs of one gateway share a span. The caller holds the mutex.
 func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) (spans []kv.Span) {
+	inlineChunks := map[kv.NodeID]*kv.Cover{}
 	for _, o := range t.overlays {
 		if !isSelected(o.run.Txn) {
 			continue
@@ -80,7 +81,17 @@ func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) 
 		for first < len(o.isRewritten) && o.isRewritten[first].Load() {
 			first++
 		}
-		spans = append(spans, kv.Span{Start: o.getChunkKey(first), End: o.getChunkKey(len(o.isRewritten))})
+		span, gateway := kv.Span{Start: o.getChunkKey(first), End: o.getChunkKey(len(o.isRewritten))}, o.run.Txn.Gateway
+		if !o.isInline() {
+			spans = append(spans, span)
+			continue
+		}
+		inlineChunks[gateway] = cmp.Or(inlineChunks[gateway], new(kv.Cover))
+		inlineChunks[gateway].Add(span.Start)
+		inlineChunks[gateway].Add(span.End)
+	}
+	for _, chunks := range inlineChunks {
+		spans = append(spans, chunks.ListSpans()...)
 	}
 	return spans
 }
@@ -226,7 +237,7 @@ func (t *Table) rewriteChunks(chunks []chunkID, commit func(*storage.Batch) erro
 // sharesTableWith is true for inline runs of one index. They are small, and usually have no rows between them.
 func (o *overlay) sharesTableWith(previous *overlay) bool {
 	return o == previous ||
-		o.run.StagedAt == 0 && previous.run.StagedAt == 0 && indexPrefix(o.span.Start) == indexPrefix(previous.span.Start)
+		o.isInline() && previous.isInline() && indexPrefix(o.span.Start) == indexPrefix(previous.span.Start)
 }
 
 func (o *overlay) isWhollyRewritten() bool {

@@ -1,0 +1,16 @@
+package main
+
+// sortedRunMutations remove the rules of loads, moves and index builds that write sorted runs.
+var sortedRunMutations = []mutation{
+	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "sql/dml/sorted_build.go", "b.rebuild.logsDeletions", "false"},
+	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "jobs/sorted.go", "err == nil && segment.isUnique", "false"},
+	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "jobs/sorted.go", "|| i > 0 &&", "|| i < 0 &&"},
+	{"placement", "TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership", "kv/replica/ownership.go",
+		"owned.CompleteSince <= first", "owned.CompleteSince >= 0"},
+	{"placement", "TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership", "kv/replica/ownership.go", "releasedAt >= last", "releasedAt >= 0"},
+	{"placement", "TestLargeMoveEndsBesideBulkWritesAndFailsNone", "kv/regional/move_source.go", "oldest == hlc.MaxTimestamp && ", ""},
+	{"placement", "TestLargeMoveEndsBesideBulkWritesAndFailsNone", "kv/move/copy.go",
+		"request.Writes = append(request.Writes, protocol.NewClear(span))", "_ = span"},
+	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "len(chunks) > 0 && t.overlaps", "false && t.overlaps"},
+	{"kv/txn", "TestOrderedInsertFindsCommittedAndOwnRowsAndLocksItsKeys", "kv/txn/bulk_insert.go", "len(scan.Pairs) > 0", "false"},
+}
