@@ -214,21 +214,27 @@ func writeSegment(ctx context.Context, txn kv.Txn, segment indexEntries) (skippe
 	return skipped, err
 }
 
-// markExistingKeys sets exists for each of the sorted entries whose key has a row under the index prefix. It scans their
-// span while that is cheaper than a lookup of each.
+// markExistingKeys sets exists for each of the sorted entries whose key has a row under the index prefix, other than
+// that very entry from repeated work. It scans their span while that is cheaper than a lookup of each.
 func markExistingKeys(ctx context.Context, txn kv.Txn, prefix []byte, entries []entry, exists []bool) error {
 	const scannedRowsPerLookup = 16
 	getSuffix := func(i int) []byte { return entries[i].getKey()[kv.IndexPrefixLength:] }
 	getKey := func(i int) []byte { return slices.Concat(prefix, getSuffix(i)) }
+	mark := func(i int, row kv.Row) {
+		isRepeated := bytes.HasPrefix(entries[i].data, prefix) && bytes.Equal(row, entries[i].getValue())
+		exists[i] = exists[i] || row != nil && !isRepeated
+	}
 	scans, next := []kv.Scan{{Span: kv.Span{Start: getKey(0), End: getNextKey(getKey(len(entries) - 1))}}}, 0
 	for scannedCount := 0; !scans[0].Done && scannedCount <= maxBatchRows+scannedRowsPerLookup*next; {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{}); err != nil {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
 			return err
 		}
 		for _, pair := range scans[0].Pairs {
 			suffix := pair.Key[kv.IndexPrefixLength:]
 			for ; next < len(entries) && bytes.Compare(getSuffix(next), suffix) <= 0; next++ {
-				exists[next] = exists[next] || bytes.Equal(getSuffix(next), suffix)
+				if bytes.Equal(getSuffix(next), suffix) {
+					mark(next, pair.Row)
+				}
 			}
 		}
 		scannedCount += len(scans[0].Pairs)
@@ -240,9 +246,9 @@ func markExistingKeys(ctx context.Context, txn kv.Txn, prefix []byte, entries []
 	for i := range keys {
 		keys[i] = getKey(next + i)
 	}
-	err := txn.Get(ctx, keys, kv.ReadOptions{}, rows)
+	err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
 	for i, row := range rows {
-		exists[next+i] = exists[next+i] || row != nil
+		mark(next+i, row)
 	}
 	return err
 }
