@@ -57,6 +57,7 @@
 | [Placing witnesses and standbys](witness-placement.md) | Who decides, when a new group counts, and how a stuck standby is replaced |
 | [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |
 | [Moving a span between groups](range-moves.md) | Moves under load that survive any crash |
+| [Sorted runs](sorted-runs.md) | Loads, moves and index builds that replicas ingest as files |
 
 ## SQL
 
