@@ -19,7 +19,6 @@ func TestCursorKeepsItsSnapshotAcrossAMove(t *testing.T) {
 		reader := cluster.Connect(4)
 		servertest.Execute(t, reader, `BEGIN; DECLARE c CURSOR FOR
 			SELECT generate_series(1, 100000) UNION ALL SELECT available FROM stock WHERE id = 2`)
-		time.Sleep(time.Second) // The snapshot of a cursor is its uncertainty limit.
 		servertest.Execute(t, connection, "UPDATE stock SET available = 7")
 		moveStockRow(t, connection, 2)
 		servertest.Execute(t, reader, "MOVE 100000 c")

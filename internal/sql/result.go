@@ -174,10 +174,10 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 	return r, err
 }
 
-// maybeSettleSnapshot waits if r, the result of p, has not read ahead: no leader knows its snapshot then.
+// maybeSettleSnapshot waits if r, the result of p, has unread rows. Its fixed snapshot may be ahead of the clock of
+// their leader, which would commit later writes below it.
 func (s *Session) maybeSettleSnapshot(r *result, p *prepared) error {
-	isUnread := !p.plan.CanReadAhead() || p.isLockingQuery() && p.plan.HasVolatileCalls
-	if isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
+	if r.cursor != nil && len(p.plan.Accesses) > 0 {
 		return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.SettledSnapshot)
 	}
 	return nil
