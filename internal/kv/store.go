@@ -78,6 +78,9 @@ type TxnOptions struct {
 	// IsSingleQuery says that the transaction is one read-only statement, whose reads then need not wait
 	// for commits that cannot have been acknowledged. A further statement would conflict with those.
 	IsSingleQuery bool
+	// Snapshot, unless zero, is the timestamp of all reads of a ReadOnly transaction. It comes from a PinnedSnapshot on any
+	// node, which is still pinned. A read fails with 40001 if no replica has that timestamp.
+	Snapshot hlc.Timestamp
 	// Forwardable allows a *ForwardError. Set it for an implicit single-statement write.
 	Forwardable bool
 	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.

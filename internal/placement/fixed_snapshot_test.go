@@ -8,9 +8,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 func TestCursorKeepsItsSnapshotAcrossAMove(t *testing.T) {
@@ -147,6 +151,43 @@ func TestPinnedSnapshotWaitsForAnUnreachableVoter(t *testing.T) {
 		var isEqual bool
 		if err := reader.QueryRow(t.Context(), isUnchanged).Scan(&isEqual); err != nil || !isEqual {
 			t.Errorf("the read returned %t and the error %v, expected the row as of the snapshot", isEqual, err)
+		}
+	})
+}
+
+func TestOtherNodesReadAPinnedSnapshotAcrossAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		exporter := cluster.GetStore(1).NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+		exporter.BeginStatement(kv.StatementOptions{})
+		if err := exporter.RequireSnapshot(t.Context(), kv.PinnedSnapshot); err != nil {
+			t.Fatal(err)
+		}
+		snapshot := exporter.ReadTimestamp()
+		countRows := func(node kv.NodeID, snapshot hlc.Timestamp) (rowCount int, err error) {
+			txn := cluster.GetStore(node).NewSession().Begin(kv.TxnOptions{ReadOnly: true, Snapshot: snapshot})
+			defer txn.Rollback()
+			catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)
+			if err != nil {
+				return 0, err
+			}
+			layout := table.NewLayout(catalog.FindTable(schema.PublicNamespaceOID, "stock"), cluster.GetStore(1).InitialRegions())
+			err = table.VisitPairs(t.Context(), txn, table.NewScans(layout.Primary().ListSpans(), 0), kv.ReadOptions{},
+				func(kv.Pair) error { rowCount++; return nil })
+			return rowCount, err
+		}
+		servertest.Execute(t, connection, "DELETE FROM stock WHERE id <= 2")
+		moveStockRow(t, connection, 2)
+		time.Sleep(10 * time.Second)
+		for _, node := range cluster.ListNodes() {
+			if rowCount, err := countRows(node, snapshot); rowCount != 3 || err != nil {
+				t.Errorf("node %d read %d rows with the error %v, expected 3", node, rowCount, err)
+			}
+		}
+		exporter.Rollback()
+		time.Sleep(10 * time.Second)
+		if _, err := countRows(2, snapshot); pgerror.GetCode(err) != "40001" {
+			t.Errorf("a read after the end of the pin returned %v, expected 40001", err)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func (r *Registry) update(derive func(*topology.Topology) *topology.Topology) {
 		if next == view {
 			return
 		}
-		if r.current.CompareAndSwap(view, next.RecordReassignments(view)) {
+		if r.current.CompareAndSwap(view, next.RecordReassignments(view, time.Now())) {
 			select {
 			case r.changed <- struct{}{}:
 			default:

@@ -1,12 +1,28 @@
 package topology
 
-import "slices"
+import (
+	"slices"
+	"sort"
+	"time"
+)
 
 // maxReassignments bounds the moves across which a snapshot finds the former owners of its rows.
 const maxReassignments = 4096
 
+// reassignment is the former entry of a span whose group has changed.
+type reassignment struct {
+	DirectoryEntry
+	seenAt time.Time
+}
+
+// CountReassignmentsBefore returns the ReassignmentCount at limit, or the earliest one that RevertDirectory accepts.
+func (t *Topology) CountReassignmentsBefore(limit time.Time) int {
+	index := sort.Search(len(t.reassignments), func(i int) bool { return !t.reassignments[i].seenAt.Before(limit) })
+	return t.ReassignmentCount - len(t.reassignments) + index
+}
+
 // RecordReassignments returns t, the successor of previous, with a record of the spans whose group has changed.
-func (t *Topology) RecordReassignments(previous *Topology) *Topology {
+func (t *Topology) RecordReassignments(previous *Topology, now time.Time) *Topology {
 	next := *t
 	next.ReassignmentCount, next.reassignments = previous.ReassignmentCount, slices.Clip(previous.reassignments)
 	for _, former := range previous.Directory {
@@ -17,7 +33,7 @@ func (t *Topology) RecordReassignments(previous *Topology) *Topology {
 			}
 			if _, former.Span, rest = rest.Cut(current.Span); current.Group != former.Group {
 				next.ReassignmentCount++
-				next.reassignments = append(next.reassignments[len(next.reassignments)/maxReassignments:], former)
+				next.reassignments = append(next.reassignments[len(next.reassignments)/maxReassignments:], reassignment{former, now})
 			}
 		}
 	}

@@ -30,7 +30,7 @@ type Topology struct {
 	// ReassignmentCount counts the changes of Directory that this process has seen. reassignments has the former
 	// entries of the last ones.
 	ReassignmentCount int
-	reassignments     []DirectoryEntry
+	reassignments     []reassignment
 
 	changedRegions   map[kv.RegionID]*Region
 	addedRegionCount int

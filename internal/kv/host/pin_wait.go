@@ -7,7 +7,22 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
 )
+
+// clusterPinOwner is no node, so its pins outlast every restart.
+const clusterPinOwner kv.NodeID = 0
+
+// SetClusterPins replaces the pins that belong to no node by the sorted timestamps, each of which is still pinned.
+// It is best effort, and the pins expire a minute after the last call.
+func (h *Host) SetClusterPins(timestamps []hlc.Timestamp) {
+	_, pinsByNode := h.getReportedState()
+	report := global.Report{Node: clusterPinOwner, Pins: global.PinList{ReportedAt: h.Clock.Now(), Timestamps: timestamps}}
+	if report.Pins.NeedsReport(pinsByNode[clusterPinOwner]) {
+		h.sendToGlobalLeader(&leaderBatch{reports: []global.Report{report}})
+	}
+}
 
 const pinPollInterval = 20 * time.Millisecond
 

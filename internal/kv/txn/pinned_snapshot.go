@@ -3,8 +3,21 @@ package txn
 import (
 	"context"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 )
+
+// adoptSnapshot implements kv.TxnOptions.Snapshot. Without recorded reads, nothing can move the snapshot.
+func (t *transaction) adoptSnapshot(timestamp hlc.Timestamp) {
+	t.register(t.gateway.host.Clock.Now())
+	t.setSnapshot(timestamp)
+	t.snapshot.markFresh(timestamp, false)
+	t.snapshot.markFixed()
+	t.reads.omitsSpans = true
+	// A reassignment is seen after its release, by a clock that may be behind.
+	earliest := timestamp.Add(-2 * t.gateway.host.Clock.MaxOffset())
+	t.routing.formerOwners.reassignmentCount = t.gateway.host.GetTopology().CountReassignmentsBefore(earliest.Time())
+}
 
 // pinSnapshot fixes the snapshot, and waits until the global log has its pin.
 func (t *transaction) pinSnapshot(ctx context.Context) error {

@@ -56,6 +56,12 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 	return nil
 }
 
+func (t *transaction) register(now hlc.Timestamp) {
+	t.id = protocol.TxnID{Gateway: t.gateway.host.Node, Start: now}
+	t.attempts.Reset(t.id)
+	t.gateway.registry.add(&t.registration)
+}
+
 func (t *transaction) takeSnapshot(ctx context.Context) error {
 	host := t.gateway.host
 	if err := t.calls.WaitForClock(ctx); err != nil {
@@ -70,9 +76,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 		return err
 	}
 	if t.id.Start == 0 {
-		t.id = protocol.TxnID{Gateway: host.Node, Start: now}
-		t.attempts.Reset(t.id)
-		t.gateway.registry.add(&t.registration)
+		t.register(now)
 	}
 	if bound := t.statement.MaxStaleness; bound > 0 && limit.Add(-bound) <= cmp.Or(t.snapshot.timestamp, now) {
 		t.statement.oldestSnapshot = max(limit.Add(-bound), 1)
