@@ -3,7 +3,7 @@ package main
 import "slices"
 
 // mutations lists every mutation, grouped by the layer whose code it changes.
-var mutations = slices.Concat(sortedRunMutations, 
+var mutations = slices.Concat(
 	queryMutations,
 	txnMutations,
 	readSetMutations,
@@ -14,6 +14,7 @@ var mutations = slices.Concat(sortedRunMutations,
 	healthMutations,
 	faultMutations,
 	jobMutations,
+	sortedRunMutations,
 	upgradeMutations,
 	replicaMutations,
 	replicaMemoryMutations,
