@@ -58,7 +58,9 @@ const (
 	// SchemaKeyspace holds descriptors and roles in LeasedGlobal, and sequences in UnleasedGlobal.
 	SchemaKeyspace uint32 = 2
 	// JobKeyspace, in UnleasedGlobal, holds the records and checkpoints of jobs.
-	JobKeyspace       uint32 = 3
+	JobKeyspace uint32 = 3
+	// FeedKeyspace, in UnleasedGlobal, holds the change feeds.
+	FeedKeyspace      uint32 = 4
 	FirstUserKeyspace uint32 = 16
 )
 

@@ -148,7 +148,7 @@ func (r Reports) FindLeader(group kv.GroupID) kv.NodeID {
 
 type reportRequest struct {
 	isFromCoordinator bool
-	// countsOutcomes adds host.Host.CountNeededOutcomes to each PendingCount.
+	// countsOutcomes adds host.Host.CountNeededOutcomes to each PendingCount, and 1 for changes that a feed needs.
 	countsOutcomes bool
 	// omitsSizes leaves each ReplicaReport.DiskBytes zero, which spares the node a search of its store.
 	omitsSizes bool
@@ -185,6 +185,9 @@ func (c *Controller) serveReport(call transport.Request) {
 	if request.countsOutcomes {
 		for i := range report.Replicas {
 			report.Replicas[i].PendingCount += c.Host.CountNeededOutcomes(report.Replicas[i].Group)
+			if c.Host.RetainsChanges(report.Replicas[i].Group) {
+				report.Replicas[i].PendingCount++
+			}
 		}
 	}
 	call.Reply(codec.Append(nil, report))

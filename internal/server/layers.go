@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/feed"
 	"regionsql/internal/health"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
@@ -40,6 +41,7 @@ type layers struct {
 	placement   *placement.Controller
 	recovery    *recovery.Service
 	jobs        *jobs.Registry
+	feeds       *feed.Service
 	health      *health.Monitor
 	sqlEngine   *sql.Engine
 	sqlServer   *pgwire.Server
@@ -87,6 +89,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
 	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })
 	n.openJobs(l)
+	n.openFeeds(l)
 	n.openHealthMonitor(l)
 	notifications, err := n.openNotifications()
 	if err != nil {

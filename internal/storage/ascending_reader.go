@@ -25,8 +25,10 @@ func (g *GroupStore) NewAscendingReader() *AscendingReader { return &AscendingRe
 // Get returns the row at key, or nil if it is absent. The row is valid until the next call.
 func (r *AscendingReader) Get(key []byte) (row kv.Row, err error) {
 	if index := r.store.findIndex(key); index != nil {
-		r.value = index.appendIfCached(r.value[:0], key[kv.IndexPrefixLength:])
-		if len(r.value) > 0 {
+		var isAbsent bool
+		if r.value, isAbsent = index.appendIfCached(r.value[:0], key[kv.IndexPrefixLength:]); isAbsent {
+			return nil, nil
+		} else if len(r.value) > 0 {
 			row, _ = splitValue(r.value)
 			return row, nil
 		}
@@ -49,19 +51,19 @@ func (r *AscendingReader) Get(key []byte) (row kv.Row, err error) {
 }
 
 // appendIfCached appends the value of key if a page has it. That does not count as a use of the page.
-func (c *cachedIndex) appendIfCached(buffer, key []byte) []byte {
+func (c *cachedIndex) appendIfCached(buffer, key []byte) (_ []byte, isAbsent bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	covering := c.directory.findCovering(keylist.Position{Key: key})
 	if covering == nil {
-		return buffer
+		return buffer, false
 	}
 	row, found := covering.search(key)
 	if !found {
-		return buffer
+		return buffer, true
 	}
 	_, value := covering.getRow(row)
-	return append(buffer, value...)
+	return append(buffer, value...), false
 }
 
 // Close releases the iterator, which delays Engine.Close until then.

@@ -16,6 +16,7 @@ var mutations = slices.Concat(
 	jobMutations,
 	sortedRunMutations,
 	upgradeMutations,
+	feedMutations,
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,

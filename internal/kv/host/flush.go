@@ -46,6 +46,7 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 		pins = append(pins, reported.Timestamps...)
 	}
 	slices.Sort(pins)
+	feeds := h.ListFeeds()
 	schedule := background.StartSchedule(flushInterval, initialPause)
 	for group, r := range h.getReplicas() {
 		// A rewrite or a restore of one replica must not delay the others. rewriteRuns flushes between its batches.
@@ -53,7 +54,7 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 			continue
 		}
 		r.store.SliceWrites(schedule)
-		err := r.flushLocked(through, pins, resolved)
+		err := r.flushLocked(through, pins, resolved, feeds)
 		r.flushMutex.Unlock()
 		if err != nil {
 			r.fail(fmt.Errorf("flushing group %d: %w", group, err))
@@ -62,15 +63,21 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 	h.pauseStandbys(through)
 }
 
-func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
+func (r *Replica) flushLocked(
+	through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks, feeds FeedList,
+) error {
 	through = r.limitFlush(through)
 	if r.regional != nil && r.state.IsLoaded {
 		resolved = r.host.GetExports().EarlyWatermarks.RaiseResolved(resolved, r.state.Versions.GetFlushed())
 	}
 	limit := r.prepareFlush(resolved)
-	through = mvcc.AlignFlushTimestamp(min(through, limit))
-	if through <= 0 {
+	if limit <= 0 {
 		return nil
+	}
+	limit, err := r.captureChanges(feeds, limit)
+	through = mvcc.AlignFlushTimestamp(min(through, limit))
+	if err != nil || through <= 0 {
+		return err
 	}
 	if err := r.state.Versions.Flush(through, pins); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
@@ -94,6 +95,8 @@ type Host struct {
 	watermarksSentAt time.Time
 
 	deadlocks [scopeCount]deadlockScope
+	// secondaryIndexes is the argument of SetSecondaryIndexes.
+	secondaryIndexes atomic.Pointer[changelog.IndexSet]
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -164,11 +164,11 @@ func (r *Replica) proposeMoveStep(request *protocol.MoveRequest, tag []byte, res
 	r.regional.ProposeMoveStep(request, purged, tag, responder, now)
 }
 
-// IsRetirable reports whether this node leads group, the group owns nothing, and neither a snapshot nor a
+// IsRetirable reports whether this node leads group, the group owns nothing, and neither a snapshot, a feed nor a
 // transaction's recovery can need it any more.
 func (h *Host) IsRetirable(group kv.GroupID) bool {
 	r := h.findRegional(group)
-	if r == nil {
+	if r == nil || h.RetainsChanges(group) {
 		return false
 	}
 	resolved, pinsByNode := h.getReportedState()

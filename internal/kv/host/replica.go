@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
@@ -61,6 +63,9 @@ type Replica struct {
 
 	standby         standbyState
 	unappliedWrites unappliedWrites
+	// changes is complete through captured, if a feed needs it.
+	changes  *changelog.Log
+	captured horizon
 
 	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
 	flushMutex      sync.Mutex
@@ -83,7 +88,8 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 }
 
 func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStore) *Replica {
-	r := &Replica{host: h, store: store}
+	r := &Replica{host: h, store: store, changes: changelog.NewLog(store)}
+	r.captured.scheduler = h.Transport.GetScheduler()
 	r.closed.scheduler = h.Transport.GetScheduler()
 	config := replica.Config{
 		Group:         group,
@@ -251,7 +257,7 @@ func (r *Replica) Restore(install func() error) (uint64, error) {
 	}
 	r.standby.hasCheckpoint.Store(stored.Index != 0)
 	r.standby.storedThrough.Store(int64(stored.FlushedThrough))
-	if err := r.load(stored); err != nil {
+	if err := errors.Join(r.changes.Load(stored.FlushedThrough), r.load(stored)); err != nil {
 		return 0, err
 	}
 	r.checkpointIndex = stored.Index
@@ -278,6 +284,8 @@ func (r *Replica) load(stored storage.State) error {
 // unload makes the replica refuse requests and releases its versions. The caller holds flushMutex.
 func (r *Replica) unload() {
 	r.checkpoints = nil
+	r.changes.Unload()
+	r.captured.reset()
 	r.mutex.Lock()
 	defer r.finishStep()
 	r.machine.Unload()

@@ -22,6 +22,8 @@ type version struct {
 	row kv.Row
 	// isPatch is set if row has only the changed columns.
 	isPatch bool
+	// isMoved is protocol.Write.IsMoved.
+	isMoved bool
 }
 
 // isLargeValue reports whether a version refers to value instead of copying it under the mutex.

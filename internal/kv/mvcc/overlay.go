@@ -31,7 +31,7 @@ type overlay struct {
 
 func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
 	return &overlay{
-		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed},
+		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed, isMoved: write.IsMoved},
 		span:    write.GetSpan(), run: write.Run, isRewritten: make([]atomic.Bool, len(write.Run.ChunkStarts)),
 	}
 }

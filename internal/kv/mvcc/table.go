@@ -119,7 +119,7 @@ func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOr
 	if row == nil {
 		row = t.getOrCreateHistory(write.Key)
 	}
-	added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed}
+	added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed, isMoved: write.IsMoved}
 	if write.Kind == protocol.Add {
 		row.addDelta(&t.slab, added, order.Txn, write.Value)
 	} else {

@@ -56,6 +56,9 @@ const (
 	MethodPublishReports
 	// MethodConfirmGlobalLog takes a timestamp. Its reply is empty unless the node has the global log through that.
 	MethodConfirmGlobalLog
+	// MethodReadChanges takes a changelog.ReadRequest. MethodListFeedUsages returns what the node retains for each feed.
+	MethodReadChanges
+	MethodListFeedUsages
 	transactionMethodLimit
 )
 

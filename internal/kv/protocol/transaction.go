@@ -153,8 +153,10 @@ const (
 
 // Write is the change that a transaction makes to one row, or to a run of rows.
 type Write struct {
-	Key     []byte
-	Kind    WriteKind
+	Key  []byte
+	Kind WriteKind
+	// IsMoved marks a copy or a purge of a move, which feeds omit. It is not encoded.
+	IsMoved bool
 	Changed kv.ColumnSet
 	Value   kv.Row
 	// Hold is set if Kind is Add, and Run if it is Bulk.

@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/kv/changelog"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+const (
+	quotaCheckInterval = time.Second
+	// The default quota is this fraction of a node's disk, or unknownDiskQuotaBytes.
+	defaultQuotaDivisor   = 10
+	unknownDiskQuotaBytes = 1 << 30
+	// On a disk that is down to its reserve, no feed may retain more than this fraction of it.
+	fullDiskQuotaDivisor = 1000
+)
+
+// Usage is what one node retains for one feed.
+type Usage struct {
+	Feed                      string
+	RetainedBytes, QuotaBytes uint64
+	InvalidReason             string
+}
+
+// NeedsAlert reports whether the feed has used half of its quota.
+func (u Usage) NeedsAlert() bool { return u.RetainedBytes > u.QuotaBytes/2 }
+
+// ListUsages returns the last measurement of this node. The caller must not change it.
+func (s *Service) ListUsages() []Usage { return *s.usages.Load() }
+
+// Run measures the feeds and invalidates those past their quota, until ctx ends. That needs a global commit, without
+// which no region commits for long (S13).
+func (s *Service) Run(ctx context.Context) {
+	for ctxtime.WaitForTick(ctx, quotaCheckInterval) == nil {
+		if err := s.enforceQuotas(ctx); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot check the quotas of feeds", "error", err)
+		}
+	}
+}
+
+func (s *Service) enforceQuotas(ctx context.Context) error {
+	feeds, err := s.ListKnown()
+	if err != nil {
+		return err
+	}
+	usages := make([]Usage, len(feeds))
+	for i, measured := range feeds {
+		usages[i] = s.measureUsage(measured)
+	}
+	s.usages.Store(&usages)
+	if len(feeds) == 0 {
+		s.Host.SetSecondaryIndexes(nil)
+		return nil
+	}
+	for i, usage := range usages {
+		if usage.RetainedBytes <= usage.QuotaBytes {
+			continue
+		}
+		reason := fmt.Sprintf("node %d retained %s of changes, more than the quota of %s",
+			s.Host.Node, humanize.IBytes(usage.RetainedBytes), humanize.IBytes(usage.QuotaBytes))
+		if err := s.Invalidate(ctx, feeds[i], reason); err != nil {
+			return err
+		}
+	}
+	// Without the schema, the logs merely keep more than the feeds need.
+	if indexes, err := s.ListSecondaryIndexes(ctx); err == nil {
+		s.Host.SetSecondaryIndexes(indexes)
+	}
+	return nil
+}
+
+func (s *Service) measureUsage(measured *Feed) Usage {
+	_, diskBytes := s.MeasureDisk()
+	usage := Usage{
+		Feed: measured.Name, InvalidReason: measured.InvalidReason,
+		QuotaBytes: cmp.Or(measured.QuotaBytes, diskBytes/defaultQuotaDivisor, unknownDiskQuotaBytes),
+	}
+	if !s.HasDiskSpace() {
+		usage.QuotaBytes = min(usage.QuotaBytes, diskBytes/fullDiskQuotaDivisor)
+	}
+	if measured.InvalidReason == "" {
+		usage.RetainedBytes = s.Host.CountRetainedBytes(measured.Confirmed, changelog.NewHomeSet(measured.Homes))
+	}
+	return usage
+}
+
+// Invalidate releases all changes of observed, unless it has been confirmed or dropped since.
+func (s *Service) Invalidate(ctx context.Context, observed *Feed, reason string) error {
+	wasValid := false
+	err := s.Update(ctx, observed.Name, func(current *Feed) (*Feed, error) {
+		if wasValid = current != nil && current.Confirmed == observed.Confirmed && current.InvalidReason == ""; wasValid {
+			current.InvalidReason = reason
+		}
+		return current, nil
+	})
+	if err == nil && wasValid {
+		s.Logger.Error("invalidated a feed", "feed", observed.Name, "reason", reason)
+	}
+	return err
+}
+
+func (s *Service) registerUsageHandler() {
+	s.Host.Transport.Handle(protocol.MethodListFeedUsages, func(request transport.Request) {
+		reply, _ := json.Marshal(s.ListUsages()) // Usage has only strings and integers.
+		request.Reply(reply)
+	})
+}
+
+// CollectUsages returns, for each feed, the usage of the reachable node that is closest to the quota.
+func (s *Service) CollectUsages(ctx context.Context) map[string]Usage {
+	highest := map[string]Usage{}
+	countFreeBytes := func(u Usage) int64 { return int64(u.QuotaBytes) - int64(u.RetainedBytes) }
+	for _, reply := range s.Host.PollNodes(ctx, s.Host.GetTopology().ListNodes(), protocol.MethodListFeedUsages, nil) {
+		var usages []Usage
+		if json.Unmarshal(reply, &usages) != nil {
+			continue
+		}
+		for _, usage := range usages {
+			if known, exists := highest[usage.Feed]; !exists || countFreeBytes(usage) < countFreeBytes(known) {
+				highest[usage.Feed] = usage
+			}
+		}
+	}
+	return highest
+}
