@@ -180,6 +180,9 @@ func TestS33StreamHasEveryCommitAcrossMovesAndFailures(t *testing.T) {
 		}
 		stopWriters()
 		time.Sleep(5 * time.Second)
+		for _, node := range cluster.ListNodes() { // The restart must not replay the unread changes from the Raft log.
+			testutil.RequireNoError(t, cluster.GetServer(node).Feeds().Host.Engine.Flush())
+		}
 		cluster.Restart(cluster.ListNodes()...)
 		cluster.WaitUntilReady(cluster.ListNodes()...)
 		reader.checkRows(5)
