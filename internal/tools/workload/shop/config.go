@@ -26,6 +26,8 @@ type Config struct {
 	// MaxExtension is how long the run may continue after Duration while it misses the objective only in
 	// operations with too few samples to judge. All its operations count.
 	MaxExtension time.Duration
+	// IsFinished, if set, decides instead when the extension ends.
+	IsFinished func() bool
 	// IsUniform draws products uniformly instead of from the Zipf distribution.
 	IsUniform bool
 	// Seed determines the arrivals and their parameters. Zero derives one from the start time.
