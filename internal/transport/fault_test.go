@@ -187,11 +187,13 @@ func TestOnlyTheNodeWithASlowNetworkIsSlow(t *testing.T) {
 		conditions             link.Conditions
 		isBusy, isSlowExpected bool
 	}{
-		"delay":           {link.Conditions{Delay: 60 * millisecond}, false, true},
-		"10% loss":        {link.Conditions{Loss: 0.1}, false, true},
-		"0.5% loss":       {link.Conditions{Loss: 0.005}, false, false},
-		"distant zone":    {link.Conditions{Delay: 3 * millisecond}, false, false},
-		"busy processors": {link.Conditions{Delay: 60 * millisecond}, true, false},
+		"delay":              {link.Conditions{Delay: 60 * millisecond}, false, true},
+		"10% loss":           {link.Conditions{Loss: 0.1}, false, true},
+		"0.5% loss":          {link.Conditions{Loss: 0.005}, false, false},
+		"distant zone":       {link.Conditions{Delay: 3 * millisecond}, false, false},
+		"short delay":        {link.Conditions{Delay: 20 * millisecond}, false, true},
+		"busy, with a queue": {link.Conditions{Delay: 20 * millisecond}, true, false},
+		"busy, with a delay": {link.Conditions{Delay: 60 * millisecond}, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNeighbours(t, func(t *testing.T, m *mesh, degrade func(link.Conditions)) {

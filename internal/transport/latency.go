@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,9 +36,11 @@ const (
 	// It stays slow for a hold-down time, which doubles with each relapse within maxHoldDown.
 	minHoldDown = 10 * time.Second
 	maxHoldDown = 10 * time.Minute
-	// Above this share of its processors, a node's latency comes from its load, which would follow the
-	// leaderships to another node.
+	// Above this share of its processors, a node's latency may come from its load, which would follow the
+	// leaderships to another node. Waits for a processor vary, so such a node is slow only if even its fastest
+	// round trips have minBusyExcessLatency.
 	maxMeasurableUtilization = 0.7
+	minBusyExcessLatency     = 25 * time.Millisecond
 )
 
 // latencyMonitor holds this node's measurements of its neighbours.
@@ -59,6 +62,8 @@ type neighbour struct {
 	node atomic.Uint32
 	// link is nil until it has been measured.
 	link atomic.Pointer[linkQuality]
+	// fastestRoundTrip is the lowest of those whose median link has.
+	fastestRoundTrip atomic.Int64
 }
 
 // linkQuality describes a link, or the best links of a node. A zero latency means that nothing is known.
@@ -114,6 +119,7 @@ func (t *Transport) probeNeighbour(n *neighbour) {
 		roundTrips = append(roundTrips[max(0, len(roundTrips)+1-latencyWindow):], sample.latency)
 		if len(roundTrips) > latencyWindow/2 {
 			median := slices.Sorted(slices.Values(roundTrips))[len(roundTrips)/2]
+			n.fastestRoundTrip.Store(int64(slices.Min(roundTrips)))
 			n.link.Store(&linkQuality{median, sample.loss})
 		}
 	}
@@ -166,14 +172,17 @@ func (m *latencyMonitor) getQuality() (best linkQuality) {
 }
 
 // getExcessiveLatency returns this node's latency if that or its loss is far above its neighbours', or else zero.
-func (t *Transport) getExcessiveLatency() time.Duration {
+// mayBeLoad is set if waits for a processor could explain the excess.
+func (t *Transport) getExcessiveLatency() (latency time.Duration, mayBeLoad bool) {
 	var worst linkQuality
+	fastestRoundTrip := time.Duration(math.MaxInt64)
 	for i := range t.latency.neighbours {
 		n := &t.latency.neighbours[i]
 		node := kv.NodeID(n.node.Load())
 		if node == 0 || n.link.Load() == nil {
 			continue
 		}
+		fastestRoundTrip = min(fastestRoundTrip, time.Duration(n.fastestRoundTrip.Load()))
 		if reported := t.usePeer(node).reportedQuality.Load(); reported != nil {
 			worst = linkQuality{max(worst.latency, reported.latency), max(worst.loss, reported.loss)}
 		}
@@ -181,18 +190,18 @@ func (t *Transport) getExcessiveLatency() time.Duration {
 	own, sendsBacklog := t.latency.getQuality(), t.latency.sendsBacklog.Swap(false)
 	switch {
 	case worst.latency == 0:
-		return 0
 	case own.loss > slowFactor*worst.loss+minExcessLoss:
-		return max(own.latency, lossLatency)
+		return max(own.latency, lossLatency), false
 	case own.latency > slowFactor*worst.latency+minExcessLatency && !sendsBacklog:
-		return own.latency
+		return own.latency, own.loss <= minExcessLoss && fastestRoundTrip <= slowFactor*worst.latency+minBusyExcessLatency
 	}
-	return 0
+	return 0, false
 }
 
 // updateSlowness runs once per tick.
 func (t *Transport) updateSlowness() {
-	m, now, latency := &t.latency, time.Now(), t.getExcessiveLatency()
+	m, now := &t.latency, time.Now()
+	latency, mayBeLoad := t.getExcessiveLatency()
 	switch {
 	case latency == 0:
 		m.excessSince = time.Time{}
@@ -201,7 +210,7 @@ func (t *Transport) updateSlowness() {
 	case now.Sub(m.excessSince) >= minSlowDuration:
 		utilization := (t.config.MeasureBusyTime() - m.busyTimeBefore).Seconds() / now.Sub(m.excessSince).Seconds()
 		m.excessSince = time.Time{}
-		if utilization <= maxMeasurableUtilization || m.getQuality().loss > minExcessLoss {
+		if utilization <= maxMeasurableUtilization || !mayBeLoad {
 			t.markSlow(now, latency)
 		}
 	}

@@ -49,8 +49,12 @@ probes are fast only after a loss. The loss cases of `TestOnlyTheNodeWithASlowNe
 
 ## Limits
 
-A node above 70% of its processors is never slow for its latency, since its load would follow the leaderships. So a busy node with a long delay
-keeps them until its throughput falls. A stalled store is noticed only at its next flush; until then it delays nothing.
+A node above 70% of its processors was at first never slow for its latency, since its load would follow the leaderships. So a busy leader with 100 ms of delay stayed.
+It is now slow if the fastest of its last nine round trips, on both links, is 25 ms above three times its neighbours' median. Waits for a processor vary from
+probe to probe, and admission control starts at 5 ms. A leader whose every round trip takes 25 ms misses the objective whatever the cause. Two options were not built:
+the kernel's round-trip estimate, which the simulator's delay does not reach, and the lateness of a timer, which Go's scheduler favours over other work.
+
+A stalled store is noticed only at its next flush; until then it delays nothing.
 
 ## Scenarios
 
