@@ -129,6 +129,11 @@ func (r *run) selectRegionalLeader(ctx context.Context) error {
 	return r.selectNode(ctx, r.target.Nodes, `SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1`, r.region)
 }
 
+func (r *run) selectFollower(ctx context.Context) error {
+	return r.selectNode(ctx, r.target.ListNodes(r.region), `SELECT node_id FROM regionsql.ranges, unnest(voters) AS node_id
+		WHERE table_name = 'stock' AND home_region = $1 EXCEPT SELECT leader_node_id FROM regionsql.ranges`, r.region)
+}
+
 func (r *run) selectGlobalLeader(ctx context.Context) error {
 	return r.selectNode(ctx, r.target.Nodes, `SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'products'`)
 }
