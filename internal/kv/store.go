@@ -51,7 +51,8 @@ type Store interface {
 	// more and that is never reused. Open snapshots still see the rows.
 	ClearIndex(ctx context.Context, prefix []byte) error
 	// Forward runs a request, encoded anew for each attempt, on the ForwardHandler of the node that leads
-	// target's key. It returns 58R01 if the request was not delivered and 40003 if the reply was lost.
+	// target's key. It returns 58R01 if the request was not delivered and 40003 if the reply was lost
+	// and no Receipt replaces it.
 	// No attempt starts after ctx has ended. One in flight is still awaited, unless target.IsQuery is set.
 	Forward(
 		ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte,
@@ -60,8 +61,9 @@ type Store interface {
 	SetForwardHandler(handler ForwardHandler)
 }
 
-// ForwardHandler executes a statement that another gateway shipped here.
-type ForwardHandler func(ctx context.Context, request []byte) (response []byte)
+// ForwardHandler executes a statement that another gateway shipped here. It commits only with a Receipt for origin.
+// isFenced stands for ErrForwardFenced.
+type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) (response []byte, isFenced bool)
 
 // Session runs one transaction at a time, from one goroutine at a time. After a 40001 or 40P01, a
 // transaction that begins with the same statement counts as the retry: it keeps its age, and does not starve.
@@ -83,6 +85,8 @@ type TxnOptions struct {
 	Snapshot hlc.Timestamp
 	// Forwardable allows a *ForwardError. Set it for an implicit single-statement write.
 	Forwardable bool
+	// Receipt is set for a forwarded statement. Commit logs it, with the Result that it has by then.
+	Receipt *Receipt
 	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.
 	// If that fails with Stats.HasSpeculated, the caller must run it again without this option.
 	MaySpeculate bool

@@ -30,7 +30,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H16 | An open `CREATE TABLE AS`, or DDL with a read of `pg_catalog`, blocks all DDL | [Fixed](open-create-table-as-blocks-ddl.md) for the first: `TestOpenSchemaChangeBlocksNoUnrelatedOne`. Open for the second, with no script |
 | H17 | `regionsql.ranges` takes 25 s on 300 nodes | Speed only: no time is promised for that query |
 | H18 | Long readers delay a range move, and a hand-over refuses writes | The delay is speed only: no time is promised for a move. The writers' bound is [mostly fixed](move-blocks-writers.md): `TestMoveAwaitsAnOpenReservationWithoutBlockingWriters` |
-| H19 | A busy leader with a slow network is not replaced | Open. Reproduced, no attempt at a fix recorded: faults/busy-slow-leader-stays.py |
+| H19 | A busy leader with a slow network is not replaced | [Fixed](../design/slow-leaders.md#limits) |
 | H20 | Global voters that receive few packets keep changing leaders | Open, not attempted. No script |
 | H21 | A failure of the global leader stalls some reads for 1 s | Open. Reproduced; a fix needs another commit phase: faults/global-failover-stalls-reads.py |
 | H22 | A parallel call may miss a change of leader (from reading the former router) | Open, not attempted. No script |
@@ -60,7 +60,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | B13 | A table's first serial insert needs every region | [Fixed](first-serial-insert-needs-every-region.md) for a new or truncated table: `TestFirstDrawOfAnEmptyTableNeedsNoOtherRegion`. Open after `setval` or explicit keys |
 | B14 | A bounded-stale read of a cut-off row with an undecided write fails | [Fixed](stale-read-below-undecided-write.md): `TestStaleReadOfAPartitionedRegionStepsBelowAnUndecidedWrite`. Open, with no script, for a bound that ends between the oldest prepare and the row's own |
 | B15 | A long reader gets `40001` after a replica restarts | [Fixed](restarted-replica-failed-readers.md): `TestLongReaderOutlastsTheRestartOfItsReadReplica` |
-| B16 | Killing the leader in a flash sale gives thousands of `40003` | Open. Reproduced, no attempt at a fix recorded: faults/leader-kill-gives-unknown-outcomes.py |
+| B16 | Killing the leader in a flash sale gives thousands of `40003` | [Fixed](../design/forward-receipts.md) |
 | B17 | An insert gets `40003`, not `58R01`, as its region loses its majority | No fix possible while the first request is the commit (S19): it may be in a silent voter's log, so `58R01` could be false. One run on 78b5410 gave `40003` at the timeout of 5 s, which the docs allow |
 | B18 | Two concurrent drains both pass the quorum check | [Fixed](drain-loses-quorum.md): `TestOnlyOneOfTwoConcurrentDrainsPasses` |
 | B19 | A stopping node refuses cancel requests | [Fixed](stopping-node-refused-cancel.md) |

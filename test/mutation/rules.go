@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	escrowMutations,
 	skippedPrepareMutations,
 	followerReadMutations,
+	receiptMutations,
 	clockMutations,
 	healthMutations,
 	faultMutations,

@@ -18,6 +18,7 @@ func (h *Host) registerHandlers() {
 	h.handleWithReuse(func() protocol.Request { return new(protocol.PrepareRequest) }, protocol.MethodPrepare)
 	handleRequest[protocol.DependencyRequest](h)
 	handleRequest[protocol.QueryRequest](h)
+	handleRequest[protocol.ReceiptRequest](h)
 	handleRequest[protocol.CommitRequest](h)
 	handleRequest[protocol.FenceRequest](h)
 	handleRequest[protocol.ClearRequest](h)

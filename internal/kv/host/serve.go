@@ -64,6 +64,10 @@ func (r *Replica) serveRegional(request protocol.Request, responder protocol.Res
 		response := r.regional.Query(request, r.readTimeLocked())
 		r.mutex.RUnlock()
 		r.respond(responder, response)
+	case *protocol.ReceiptRequest:
+		response := r.regional.FindReceipt(request.ID, r.beginStep())
+		r.finishStep()
+		r.respond(responder, response)
 	case *protocol.MoveRequest:
 		r.serveMoveStep(request, responder)
 	}

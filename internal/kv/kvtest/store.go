@@ -106,7 +106,8 @@ func (s *Store) Forward(
 	if handler == nil {
 		handler = s.getHandler(s.region)
 	}
-	return handler(ctx, encodeRequest()), nil
+	response, _ := handler(ctx, kv.ForwardOrigin{}, encodeRequest()) // This store fences no request.
+	return response, nil
 }
 
 // SetForwardHandler implements kv.Store. A lock forwards its statement only to a region with a handler.

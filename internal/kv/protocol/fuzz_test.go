@@ -11,7 +11,7 @@ import (
 
 var messageTypes = []codec.Message{
 	&ReadRequest{}, &EscrowRequest{}, &PrepareRequest{}, &QueryRequest{}, &CommitRequest{}, &FenceRequest{},
-	&ClearRequest{}, &MoveRequest{}, &StageRequest{}, &Finish{}, &Response{},
+	&ClearRequest{}, &MoveRequest{}, &StageRequest{}, &Finish{}, &Response{}, &ForwardRequest{}, &ReceiptRequest{},
 }
 
 func newMessage(typeIndex uint8) codec.Message {
@@ -48,6 +48,9 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 		for i := range value.NumField() {
 			fillRandomly(value.Field(i), random)
 		}
+	}
+	if mode, isMode := value.Addr().Interface().(*PrepareMode); isMode {
+		*mode = 1 + *mode%Dependent // The high bits are flags of the encoding.
 	}
 	if write, isWrite := value.Addr().Interface().(*Write); isWrite && random.IntN(2) == 0 {
 		write.Kind, write.Run = Add, nil

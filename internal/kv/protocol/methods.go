@@ -59,6 +59,7 @@ const (
 	// MethodReadChanges takes a changelog.ReadRequest. MethodListFeedUsages returns what the node retains for each feed.
 	MethodReadChanges
 	MethodListFeedUsages
+	MethodFindReceipt
 	transactionMethodLimit
 )
 

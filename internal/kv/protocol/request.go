@@ -85,8 +85,11 @@ const (
 	Dependent
 )
 
-// hasDependentFlag is set in the encoded mode of a prepare whose Dependent follows.
-const hasDependentFlag PrepareMode = 1 << 7
+// These are set in the encoded mode of a prepare whose Dependent or Receipt follows.
+const (
+	hasDependentFlag PrepareMode = 1 << 7
+	hasReceiptFlag   PrepareMode = 1 << 6
+)
 
 // IsDecidedByParticipants reports whether a logged attempt's outcome depends on the logs of Participants.
 func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m == Dependent }
@@ -100,6 +103,8 @@ type PrepareRequest struct {
 	Participants []kv.GroupID
 	// Dependent, if set, has logged the attempt in mode Dependent. It needs the outcome, but has no say in it.
 	Dependent kv.GroupID
+	// Receipt is set in one prepare of a forwarded statement (S28). It is immutable.
+	Receipt *kv.Receipt
 	// ValidThrough is the highest prepare timestamp of a OnePhase or Parallel attempt (S8).
 	ValidThrough hlc.Timestamp
 	Reads        []Read
@@ -153,9 +158,15 @@ func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
 	if r.Dependent != 0 {
 		mode |= hasDependentFlag
 	}
+	if r.Receipt != nil {
+		mode |= hasReceiptFlag
+	}
 	codec.Uint(c, &mode)
 	if c.Decoding() {
-		r.Mode, r.Dependent = mode&^hasDependentFlag, 0
+		r.Mode, r.Dependent, r.Receipt = mode&^(hasDependentFlag|hasReceiptFlag), 0, nil
+	}
+	if mode&hasReceiptFlag != 0 {
+		codec.Pointer(c, &r.Receipt)
 	}
 	if mode&hasDependentFlag != 0 {
 		codec.Uint(c, &r.Dependent)

@@ -43,6 +43,7 @@ const (
 	Violated
 	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or a FenceRequest.
 	// Committed also answers a Parallel prepare with one participant, if that has resolved it.
+	// Aborted also refuses a prepare whose receipt is fenced (S28).
 	Committed
 	Aborted
 	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.

@@ -164,6 +164,7 @@ func (m *Machine) commitOnePhase(applied *attempt, wasProposedHere bool, now hlc
 	} else {
 		applied.commitTimestamp = applied.timestamp
 		m.Versions.InstallCommit(applied.Writes, applied.getCommitOrder(), applied.timestamp)
+		m.receipts.add(applied)
 	}
 	m.outcomes.add(applied)
 	m.pool.release(applied)
@@ -196,6 +197,7 @@ func (m *Machine) decide(pending *attempt, commitTimestamp hlc.Timestamp) {
 	pending.commitTimestamp = commitTimestamp
 	if commitTimestamp != 0 {
 		m.installWrites(pending)
+		m.receipts.add(pending)
 	}
 	m.RemoveIntent(&pending.intent)
 	m.wakeDependents(pending)

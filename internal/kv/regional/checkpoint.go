@@ -72,6 +72,7 @@ func (m *Machine) Load(stored storage.State) error {
 	}
 	m.lastMoveStep, m.lastMoveStepAt, m.released = body.lastMoveStep, 0, body.released
 	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
+	m.receipts = receiptLog{droppedThrough: body.lastPrepare}
 	for _, loaded := range body.outcomes {
 		m.outcomes.appendOutcome(loaded)
 	}
@@ -96,6 +97,7 @@ func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
 		now = min(now, m.Closed.Get())
 	}
 	m.outcomes.dropExpired(resolved, now)
+	m.receipts.dropExpired(now)
 }
 
 // GetFlushLimit implements replica.Machine.

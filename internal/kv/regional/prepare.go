@@ -99,6 +99,10 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		o.Cancel(protocol.Expired)
 		return
 	}
+	if !m.acceptsReceipt(request.Receipt, now.Timestamp) {
+		o.Cancel(protocol.Aborted)
+		return
+	}
 	for _, earlier := range m.attempts[request.Txn] {
 		// A gateway starts an attempt only after the previous one failed, but its notice may be late.
 		if earlier.Mode.IsDecidedByParticipants() && earlier.Attempt < request.Attempt {

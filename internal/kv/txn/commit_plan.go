@@ -61,6 +61,7 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 	}
 	t.assignAssumedKeys(&plan)
 	t.assignRequiredLocks(&plan)
+	t.assignReceipt(&plan)
 	plan.After = t.requiredExports
 	for _, participant := range plan.Participants {
 		participant.IsExported = t.gateway.isExported(participant.Prepare.Group)

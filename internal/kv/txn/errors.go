@@ -72,6 +72,8 @@ func (t *transaction) convertStatus(
 		return t.failOn(contested, pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
 	case protocol.Blocked:
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
+	case protocol.Aborted:
+		return t.fail(kv.ErrForwardFenced)
 	case protocol.Overloaded:
 		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
 			t.gateway.router.DescribeHome(home))

@@ -223,7 +223,9 @@ func TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord(t *testing.T) {
 
 func TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, request []byte) []byte { return request })
+		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, _ kv.ForwardOrigin, request []byte) ([]byte, bool) {
+			return request, false
+		})
 		c.logs[kv.GlobalGroup].setStalled(true, 4)
 		c.begin(1).put(newKey(kv.UnleasedGlobal, "sequence"), 1).commit()
 		forwarded := startOperation(func() error {

@@ -17,14 +17,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
-	"regionsql/internal/transport"
 )
 
 // Config is what a Gateway needs from its node.
@@ -121,70 +118,3 @@ func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
 	}
 	return clears.Wait()
 }
-
-// SetForwardHandler implements kv.Store.
-func (g *Gateway) SetForwardHandler(handler kv.ForwardHandler) { g.forwardHandler.Store(&handler) }
-
-func (g *Gateway) serveForward(request transport.Request) {
-	// A node with a bad clock has handed over its leaderships, which only this refusal tells the sender.
-	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil || g.host.Clock.Check() != nil {
-		codec.EncodeTemporarily(&protocol.Response{Status: protocol.NotLeader}, request.Reply)
-		return
-	}
-	g.host.Transport.GetScheduler().StartTask(func() { g.runForwarded(request) })
-}
-
-func (g *Gateway) runForwarded(caller transport.Request) {
-	var request protocol.ForwardRequest
-	response := protocol.Response{Status: protocol.Unknown}
-	switch {
-	case codec.Decode(caller.Payload, &request) != nil:
-	case g.host.GetGlobalDecided() < request.LastGlobalWrite:
-		response.Status = protocol.NotReady
-	default:
-		response = protocol.Response{Rows: []kv.Row{(*g.forwardHandler.Load())(g.ctx, request.Statement)}}
-	}
-	codec.EncodeTemporarily(&response, caller.Reply)
-}
-
-// forwardCall implements router.RequestBuilder: each attempt carries the time that the statement has used.
-type forwardCall struct {
-	call
-	gateway         *Gateway
-	key             []byte
-	encodeStatement func() []byte
-}
-
-func (c *forwardCall) BuildRequest() protocol.Request {
-	return &protocol.ForwardRequest{
-		Group: c.gateway.router.RouteKey(c.key), Statement: c.encodeStatement(),
-		LastGlobalWrite: hlc.Timestamp(c.gateway.lastGlobalWrite.Load()),
-	}
-}
-
-// Forward implements kv.Store.
-func (g *Gateway) Forward(
-	ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte,
-) ([]byte, error) {
-	c := &forwardCall{gateway: g, key: target.Key, encodeStatement: encodeRequest}
-	c.Home, c.Builder, c.IsForwarded = kv.GetPartition(target.Key).Home, c, true
-	options.LockTimeout = 0 // The receiver enforces it.
-	if err := context.Cause(ctx); err != nil {
-		return nil, err
-	}
-	callOptions := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
-	if !target.IsQuery {
-		callOptions.AttemptContext = g.ctx // Abandoning an attempt would only make its outcome unknown.
-	}
-	err := g.router.RunCall(ctx, &c.call, options, callOptions)
-	if c.Response == nil || c.IsUnanswered() {
-		return nil, g.router.NewUnknownOutcomeError(c.Home)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.Response.Rows[0], nil
-}
-
-// DisableForwarding implements kv.Txn.
-func (t *transaction) DisableForwarding() { t.options.Forwardable = false }

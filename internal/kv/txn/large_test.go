@@ -25,9 +25,9 @@ func TestLargeReadDoesNotBreakTheConnection(t *testing.T) {
 			c.expectCode(writer.Put(key, row, kv.AllColumns), "")
 			writer.commit()
 
-			c.nodes[1].gateway.SetForwardHandler(func(context.Context, []byte) []byte {
+			c.nodes[1].gateway.SetForwardHandler(func(context.Context, kv.ForwardOrigin, []byte) ([]byte, bool) {
 				time.Sleep(time.Second)
-				return nil
+				return nil, false
 			})
 			forwarded := startOperation(func() error {
 				_, err := c.nodes[2].gateway.Forward(c.Context(), &kv.ForwardError{Key: key}, kv.StatementOptions{}, func() []byte { return nil })

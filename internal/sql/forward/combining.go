@@ -28,6 +28,7 @@ const (
 // combiningKey is equal for the requests that may share a transaction.
 type combiningKey struct {
 	escrow             string
+	group              kv.GroupID
 	schemaVersion      int64
 	unavailableTimeout time.Duration
 	isRegionDurable    bool
@@ -37,6 +38,8 @@ type combiningKey struct {
 type updateBatch struct {
 	// followers has a signal for each other request.
 	followers []*eventloop.Signal
+	// followerIDs go into the receipt.
+	followerIDs []kv.ForwardID
 	// deadline is the earliest of the requests.
 	deadline time.Time
 	// rowCount is that of each statement. err is ErrDeclined if nothing was done.
@@ -59,7 +62,7 @@ type updateCombiner struct {
 
 // joinBatch returns the batch of a request. finished is nil if the caller must run it and call finishBatch.
 func (c *updateCombiner) joinBatch(
-	ctx context.Context, key combiningKey, deadline time.Time,
+	ctx context.Context, key combiningKey, id kv.ForwardID, deadline time.Time,
 ) (_ *updateBatch, finished *eventloop.Signal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -74,6 +77,7 @@ func (c *updateCombiner) joinBatch(
 	case update.collecting != nil:
 		finished = eventloop.NewSignal()
 		update.collecting.followers = append(update.collecting.followers, finished)
+		update.collecting.followerIDs = append(update.collecting.followerIDs, id)
 		if deadline.Before(update.collecting.deadline) {
 			update.collecting.deadline = deadline
 		}
@@ -110,8 +114,10 @@ var errBatchInterrupted = pgerror.New(pgerrcode.StatementCompletionUnknown, "a c
 func (w *worker) runCombined() (rowCount int64, err error) {
 	request, combiner := &w.request, &w.node.combiner
 	shipped := w.executor.Settings.Values
-	key := combiningKey{string(request.escrow), request.schemaVersion, shipped.UnavailableTimeout, shipped.IsRegionDurable}
-	batch, finished := combiner.joinBatch(w.executor.Context.Ctx, key, w.locks.deadline)
+	key := combiningKey{
+		string(request.escrow), w.receipt.Group, request.schemaVersion, shipped.UnavailableTimeout, shipped.IsRegionDurable,
+	}
+	batch, finished := combiner.joinBatch(w.executor.Context.Ctx, key, w.receipt.Requests[0], w.locks.deadline)
 	if finished != nil {
 		finished.Wait(eventloop.NoTimeout)
 		return batch.rowCount, batch.err
@@ -119,14 +125,16 @@ func (w *worker) runCombined() (rowCount int64, err error) {
 	defer combiner.finishBatch(key, batch)
 	batch.err = errBatchInterrupted
 	// The transaction begins after every request of the batch has arrived, so it is fresh for each.
-	count := int64(1 + len(batch.followers))
-	batch.rowCount, batch.err = w.commitRepeatedUpdate(count, batch.deadline)
+	receipt := &kv.Receipt{Group: key.group, Requests: append(batch.followerIDs, w.receipt.Requests[0])}
+	batch.rowCount, batch.err = w.commitRepeatedUpdate(receipt, batch.deadline)
 	return batch.rowCount, batch.err
 }
 
-// commitRepeatedUpdate runs the update count times in one transaction, and returns the row count of each run.
-func (w *worker) commitRepeatedUpdate(count int64, deadline time.Time) (rowCount int64, err error) {
-	txn := w.store.Begin(kv.TxnOptions{ProcessID: w.request.pid})
+// commitRepeatedUpdate runs the update once for each request of receipt, in one transaction. It returns the row count
+// of each run.
+func (w *worker) commitRepeatedUpdate(receipt *kv.Receipt, deadline time.Time) (rowCount int64, err error) {
+	count := int64(len(receipt.Requests))
+	txn := w.store.Begin(kv.TxnOptions{ProcessID: w.request.pid, Receipt: receipt})
 	defer txn.Rollback()
 	options := w.executor.Txn.NewStatementOptions(0)
 	txn.BeginStatement(options)
@@ -145,6 +153,7 @@ func (w *worker) commitRepeatedUpdate(count int64, deadline time.Time) (rowCount
 	if w.executor.Settings.IsRegionDurable {
 		txn.RequireRegionDurability()
 	}
+	receipt.Result = codec.Append(nil, &response{rowCount: rowCount})
 	err = sqltxn.ConvertRestart(txn.Commit(ctx))
 	if pgerror.IsRetryable(err) {
 		return 0, ErrDeclined

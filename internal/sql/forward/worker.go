@@ -34,6 +34,8 @@ type worker struct {
 	// encodedSettings are those of the previous request, which the next one usually repeats.
 	encodedSettings []byte
 
+	// receipt names the request, or all those of its batch.
+	receipt    kv.Receipt
 	request    request
 	response   response
 	statement  *executor.Statement
@@ -52,24 +54,35 @@ func newWorker(node *Node) *worker {
 
 func (w *worker) isReusable() bool { return !w.hasTimerFired && w.executor.Context.Ctx.Err() == nil }
 
-// serveRequest returns the encoded response to an encoded request.
-func (w *worker) serveRequest(encoded []byte) []byte {
+// serveRequest returns the encoded response to an encoded request, unless that must be sent again.
+func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (reply []byte, isFenced bool) {
 	t := w.executor.Txn
+	w.receipt = kv.Receipt{Group: origin.Group, Requests: append(w.receipt.Requests[:0], origin.ID)}
 	if err := w.runRequest(encoded); err != nil {
 		t.RollBack()
 		w.recordError(err)
+		isFenced = errors.Is(err, kv.ErrForwardFenced)
 	}
-	w.response.unavailableTime, w.response.sequenceValues = t.Waits.Unavailable.Total, t.Sequences.ListCurrentValues()
-	reply := codec.Append(make([]byte, 0, len(w.response.rows)+16), &w.response)
+	if reply = w.receipt.Result; reply == nil {
+		reply = w.encodeResponse()
+	}
 	t.EndRequest()
 	t.Sequences.Discard()
 	clear(w.parameters)
 	w.request, w.response, w.statement, w.plan = request{}, response{}, nil, nil
-	return reply
+	w.receipt.Result = nil
+	return reply, isFenced
+}
+
+func (w *worker) encodeResponse() []byte {
+	t := w.executor.Txn
+	w.response.unavailableTime, w.response.sequenceValues = t.Waits.Unavailable.Total, t.Sequences.ListCurrentValues()
+	return codec.Append(make([]byte, 0, len(w.response.rows)+16), &w.response)
 }
 
 func (w *worker) recordError(err error) {
 	response := &w.response
+	w.receipt.Result = nil
 	if missing, ok := errors.AsType[*sqltxn.MissingValueError](err); ok {
 		response.missingValue, err = *missing, ErrDeclined
 	}
@@ -159,14 +172,14 @@ func (w *worker) runStatement() (err error) {
 	if err := x.Admit(executor.Query{Statement: w.statement}.PredictEffects()); err != nil {
 		return err
 	}
-	t.BeginRequest(sqltxn.Request{IsSingleStatement: true, IsLocal: true, History: w.statement.History})
+	t.BeginRequest(sqltxn.Request{IsSingleStatement: true, IsLocal: true, Receipt: &w.receipt, History: w.statement.History})
 	t.Sequences.UseShippedDraws(w.request.draws)
 	for retry := sqltxn.ReplayTransaction; retry != sqltxn.NoRetry && err == nil; {
 		if retry == sqltxn.ReplayTransaction {
 			t.BeginAttempts()
 		}
 		if err = w.attemptStatement(); err != nil {
-			w.response.rows = w.response.rows[:0]
+			w.response.rows, w.receipt.Result = w.response.rows[:0], nil
 		}
 		retry, err = t.PrepareRetry(err, sqltxn.ReplayTransaction)
 	}
@@ -188,14 +201,16 @@ func (w *worker) attemptStatement() (err error) {
 		frame.RemoteReads = w
 	}
 	result, err := x.Run(frame, w.plan, w.parameters, w)
-	if err == nil {
-		err = x.CommitTxn()
-	}
 	if err != nil {
 		return err
 	}
+	if w.response.rowCount = result.RowCount; result.GetCommittedRow == nil {
+		w.receipt.Result = w.encodeResponse()
+	}
+	if err := x.CommitTxn(); err != nil {
+		return err
+	}
 	x.Txn.FinishCommit()
-	w.response.rowCount = result.RowCount
 	return result.WriteCommittedRow(w)
 }
 

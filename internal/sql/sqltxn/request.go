@@ -18,6 +18,8 @@ type Request struct {
 	ForbidsSpeculation bool
 	// HasEndedTransaction is set once a procedure has committed or rolled back.
 	HasEndedTransaction bool
+	// Receipt is set for a statement that another gateway has forwarded.
+	Receipt *kv.Receipt
 	History
 }
 

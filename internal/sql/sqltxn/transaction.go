@@ -183,7 +183,7 @@ func (t *Transaction) beginTxn(options kv.TxnOptions) {
 	// A rollback to a savepoint can make the transaction writable again.
 	allowsWrites := func(restorable Savepoint) bool { return !restorable.isReadOnly }
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && !slices.ContainsFunc(t.savepoints, allowsWrites)
-	options.ProcessID, options.SchemaUser = t.ProcessID, &t.Schema
+	options.ProcessID, options.SchemaUser, options.Receipt = t.ProcessID, &t.Schema, t.Request.Receipt
 	// A hot row refuses only interactive transactions (53400). HasSentCommit covers the blocks that could not be replayed.
 	options.IsInteractive = t.phase == Explicit && !t.isPipelined && !t.client.HasSentCommit(false)
 	t.Schema.used.Reset()

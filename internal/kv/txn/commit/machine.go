@@ -261,7 +261,7 @@ func getDecisiveness(status protocol.Status) int {
 		return 0
 	case protocol.Unknown:
 		return 1
-	case protocol.Conflict, protocol.Deadlock, protocol.OverBudget:
+	case protocol.Conflict, protocol.Deadlock, protocol.OverBudget, protocol.Aborted:
 		return 3
 	}
 	return 2
