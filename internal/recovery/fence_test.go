@@ -174,7 +174,13 @@ func TestS20FencedGroupGetsNoRequestThroughAnInformedGateway(t *testing.T) {
 		servertest.Execute(t, connection, createCounters)
 		group, informed := findGroup(t, connection, "counters"), cluster.GetServer(9).Placement()
 		time.Sleep(5 * time.Second)
+		key := kv.AppendIndexPrefix(nil, informed.Host.GetTopology().Groups[group].Partition, 1, 1)
+		routedBefore := informed.Host.Router.RouteKey(key)
 		informed.Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
+		// The refusal alone does not show this, since the query may be sent to this node's own fenced replica.
+		if routedAfter := informed.Host.Router.RouteKey(key); routedBefore != group || routedAfter != 0 {
+			t.Errorf("the key routes to group %d before the fence and to %d after it, expected %d and 0", routedBefore, routedAfter, group)
+		}
 		expectRefusal(t, connection, "SELECT value FROM counters WHERE region = 'eu-west'", "58R01")
 
 		fencedIndex := informed.Host.DescribeRows()[group].AppliedIndex

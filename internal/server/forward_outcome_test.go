@@ -43,7 +43,7 @@ func TestS28ForwardedWritesLearnTheirOutcomes(t *testing.T) {
 }
 
 func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, kv.NodeID)) {
-	const clientsPerStatement = 12
+	const clientsPerStatement, period = 12, 120 * time.Millisecond
 	cluster := servertest.Start(t, servertest.Options{ClockSkew: 20 * time.Millisecond})
 	connection := cluster.Connect(1)
 	servertest.Execute(t, connection, `CREATE TABLE stock (id int PRIMARY KEY, sold int) WITH (home_region = 'us-west');
@@ -63,8 +63,9 @@ func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, k
 	deadline := time.Now().Add(4 * time.Second)
 	for i, gateway := range gateways {
 		clients.Go(func() {
-			time.Sleep(time.Duration(i/4) * 27 * time.Millisecond) // Updates that arrive together share a transaction.
 			for row := i / clientsPerStatement; time.Now().Before(deadline); acknowledgedCounts[row].Add(1) {
+				// Four clients start together, so that their updates share a transaction.
+				time.Sleep(time.Until(time.Now().Truncate(period).Add(period + time.Duration(i/4%3)*period/3)))
 				tag, err := gateway.Exec(t.Context(), strings.ReplaceAll(forwardedPurchases[row], "$1", fmt.Sprint(lastID.Add(1))))
 				if err != nil || tag.RowsAffected() != 1 {
 					t.Errorf("%s: tag %q and error %v", forwardedPurchases[row], tag, err)
@@ -78,7 +79,7 @@ func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, k
 	for _, gateway := range cluster.ListNodes("us-east") {
 		cluster.Network.SetBlocked(servertest.GetHost(leader), servertest.GetHost(gateway), true)
 	}
-	time.Sleep(45 * time.Millisecond)
+	time.Sleep(period)
 	injectFault(cluster, leader)
 	clients.Wait()
 	for row := range forwardedPurchases {
