@@ -5,7 +5,7 @@ var combiningMutations = []mutation{
 	{"kv", "TestRepeatedEscrowEqualsSuccessiveUpdates", "kv/repeated_escrow.go", "min(shift, 0)", "shift"},
 	{"kv", "TestRepeatedEscrowDoesNotOverflow", "kv/repeated_escrow.go", "magnitude <= maxRepeatedMagnitude", "true"},
 	{"server", "TestEqualForwardedUpdatesAnswerAsIfSuccessive", "sql/forward/combining.go",
-		"1 + len(batch.followers)", "1"},
+		"len(receipt.Requests)", "1"},
 	{"server", "TestEqualForwardedUpdatesAnswerAsIfSuccessive", "sql/forward/combining.go", "count == 1", "true"},
 	{"server", "TestEqualForwardedUpdatesAnswerAsIfSuccessive", "sql/dml/escrow/run.go",
 		" || p.escrow.fallibleGuards != nil", ""},

@@ -27,7 +27,7 @@ var frontierMutations = []mutation{
 		"!view.IsExcluded(group.Partition)", "false"},
 	{"kv/txn", "TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord", "kv/txn/export.go",
 		"t.gateway.host.GetGlobalDecided() >= timestamp", "true"},
-	{"kv/txn", "TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway", "kv/txn/gateway.go",
+	{"kv/txn", "TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway", "kv/txn/forward.go",
 		"g.host.GetGlobalDecided() < request.LastGlobalWrite", "false"},
 	{"kv/txn", "TestX5FenceFreezesTheFrontierUntilItsRecoveryPointIsStored", "kv/frontier/state.go",
 		"view.IsFenced(group.ID) || ", ""},
