@@ -10,9 +10,7 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"maps"
@@ -117,24 +115,19 @@ type reply struct {
 	IsReplayDone bool
 }
 
-func encodeMessage(message any) []byte {
-	var buffer bytes.Buffer
-	if err := gob.NewEncoder(&buffer).Encode(message); err != nil {
-		panic(fmt.Sprintf("recovery: a %T is not serializable: %v", message, err))
-	}
-	return buffer.Bytes()
-}
-
 // callNode performs the step of outgoing on node.
 func (s *Service) callNode(ctx context.Context, node *nodeState, outgoing request) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout+describeTimeout)
 	defer cancel()
 	outgoing.Cluster, outgoing.Node, outgoing.Process = s.cluster, node.ID, node.Process
 	address := s.Registry.Get().Nodes[node.ID].Address
-	payload, err := s.Host.Transport.CallAddress(ctx, address, protocol.MethodRecover, encodeMessage(&outgoing))
-	result := new(reply)
+	payload, err := encodeRequest(&outgoing)
 	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(payload)).Decode(result)
+		payload, err = s.Host.Transport.CallAddress(ctx, address, protocol.MethodRecover, payload)
+	}
+	var result *reply
+	if err == nil {
+		result, err = decodeReply(payload)
 	}
 	if err == nil && result.Failure != "" {
 		err = errors.New(result.Failure)
@@ -151,16 +144,15 @@ func (s *Service) callNode(ctx context.Context, node *nodeState, outgoing reques
 func (s *Service) serveCall(ctx context.Context, call transport.Request) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	var incoming request
 	var result reply
-	err := gob.NewDecoder(bytes.NewReader(call.Payload)).Decode(&incoming)
+	incoming, err := decodeRequest(call.Payload)
 	if err == nil {
-		err = s.performStep(ctx, &incoming, &result)
+		err = s.performStep(ctx, incoming, &result)
 	}
 	if err != nil {
 		result.Failure = err.Error()
 	}
-	call.Reply(encodeMessage(&result))
+	call.Reply(encodeReply(&result))
 }
 
 func (s *Service) performStep(ctx context.Context, incoming *request, result *reply) error {

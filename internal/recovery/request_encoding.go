@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/recovery/recoverypb"
+	"regionsql/internal/topology"
+)
+
+func encodeRequest(r *request) ([]byte, error) {
+	message := &recoverypb.Request{
+		Cluster: r.Cluster, Node: uint32(r.Node), Process: r.Process, Step: uint32(r.Step), Group: uint32(r.Group),
+		LostGroups: codec.ConvertIntegers[uint32](r.LostGroups), Transfer: encodeTransfer(r.Transfer), Replay: encodeReplay(r.Replay),
+		FirstIndex: r.FirstIndex, Global: encodeGlobalRecords(r.Global), Topology: r.Topology,
+	}
+	for id, timestamp := range r.Commits {
+		message.Commits = append(message.Commits, &recoverypb.Outcome{Id: encodeAttemptID(id), CommitTimestamp: int64(timestamp)})
+	}
+	return proto.Marshal(message)
+}
+
+func decodeRequest(data []byte) (*request, error) {
+	m := new(recoverypb.Request)
+	if err := proto.Unmarshal(data, m); err != nil {
+		return nil, err
+	}
+	global, err := decodeGlobalRecords(m.Global)
+	r := &request{
+		Cluster: m.Cluster, Node: kv.NodeID(m.Node), Process: m.Process, Step: step(m.Step), Group: kv.GroupID(m.Group),
+		LostGroups: codec.ConvertIntegers[kv.GroupID](m.LostGroups), Commits: regional.Outcomes{},
+		Transfer: decodeTransfer(m.Transfer), Replay: decodeReplay(m.Replay), FirstIndex: m.FirstIndex, Global: global, Topology: m.Topology,
+	}
+	for _, outcome := range m.Commits {
+		r.Commits[decodeAttemptID(outcome.Id)] = hlc.Timestamp(outcome.CommitTimestamp)
+	}
+	return r, err
+}
+
+func encodeAttemptID(id regional.AttemptID) *recoverypb.AttemptID {
+	return &recoverypb.AttemptID{Gateway: uint32(id.Txn.Gateway), Start: int64(id.Txn.Start), Attempt: uint32(id.Attempt)}
+}
+
+func decodeAttemptID(m *recoverypb.AttemptID) regional.AttemptID {
+	return regional.AttemptID{
+		Txn:     protocol.TxnID{Gateway: kv.NodeID(m.GetGateway()), Start: hlc.Timestamp(m.GetStart())},
+		Attempt: protocol.AttemptNumber(m.GetAttempt()),
+	}
+}
+
+func encodeTransfer(t transfer) *recoverypb.Transfer {
+	message := &recoverypb.Transfer{
+		MoveId: t.Move.ID, Start: t.Move.Span.Start, End: t.Move.Span.End,
+		Source: uint32(t.Move.Source), Target: uint32(t.Move.Target), Resume: t.Resume,
+	}
+	for prefix, isOmitted := range t.OmittedPrefixes {
+		if isOmitted {
+			message.OmittedPrefixes = append(message.OmittedPrefixes, []byte(prefix))
+		}
+	}
+	return message
+}
+
+func decodeTransfer(m *recoverypb.Transfer) transfer {
+	t := transfer{OmittedPrefixes: map[string]bool{}, Resume: m.GetResume(), Move: topology.Move{
+		ID: m.GetMoveId(), Span: kv.Span{Start: m.GetStart(), End: m.GetEnd()},
+		Source: kv.GroupID(m.GetSource()), Target: kv.GroupID(m.GetTarget()),
+	}}
+	for _, prefix := range m.GetOmittedPrefixes() {
+		t.OmittedPrefixes[string(prefix)] = true
+	}
+	return t
+}
+
+func encodeReplay(r *replayRequest) *recoverypb.Replay {
+	if r == nil {
+		return nil
+	}
+	return &recoverypb.Replay{
+		Id: r.ID, Group: uint32(r.Options.Group), Through: int64(r.Options.Through),
+		UsesCheckpoint: r.Options.UsesCheckpoint, OmitsRows: r.Options.OmitsRows,
+		Segments: codec.ConvertSlice(r.Segments, func(s logSegment) *recoverypb.LogSegment {
+			return &recoverypb.LogSegment{Node: uint32(s.Node), Process: s.Process, LastIndex: s.LastIndex}
+		}),
+	}
+}
+
+func decodeReplay(m *recoverypb.Replay) *replayRequest {
+	if m == nil {
+		return nil
+	}
+	return &replayRequest{
+		ID: m.Id,
+		Options: host.ReplayOptions{
+			Group: kv.GroupID(m.Group), Through: hlc.Timestamp(m.Through), UsesCheckpoint: m.UsesCheckpoint, OmitsRows: m.OmitsRows,
+		},
+		Segments: codec.ConvertSlice(m.Segments, func(s *recoverypb.LogSegment) logSegment {
+			return logSegment{Node: kv.NodeID(s.Node), Process: s.Process, LastIndex: s.LastIndex}
+		}),
+	}
+}
+
+func encodeGlobalRecords(r globalRecords) *recoverypb.GlobalRecords {
+	return &recoverypb.GlobalRecords{FenceRow: topology.EncodeRow(&r.Fence), GroupRow: topology.EncodeRow(&r.Group)}
+}
+
+func decodeGlobalRecords(m *recoverypb.GlobalRecords) (globalRecords, error) {
+	if len(m.GetFenceRow()) == 0 || len(m.GetGroupRow()) == 0 {
+		return globalRecords{}, codec.ErrMalformed
+	}
+	fenceRecord, fenceErr := topology.DecodeRow(m.FenceRow)
+	groupRecord, groupErr := topology.DecodeRow(m.GroupRow)
+	fence, isFence := fenceRecord.(*topology.GroupFence)
+	group, isGroup := groupRecord.(*topology.Group)
+	if !isFence || !isGroup {
+		return globalRecords{}, errors.Join(codec.ErrMalformed, fenceErr, groupErr)
+	}
+	return globalRecords{*fence, *group}, nil
+}
