@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
 
@@ -44,7 +45,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	nodes := c.Registry.Get().ListRegionNodes(c.Host.Region)
 	var reports Reports
 	if c.isElected(nodes) {
-		reports = c.pollNodes(ctx, nodes, reportRequest{isFromCoordinator: true})
+		reports = c.pollNodes(ctx, nodes, &placementpb.ReportRequest{IsFromCoordinator: true})
 	}
 	// A minority cannot tell whether the others are dead or it is cut off.
 	if 2*len(reports) < len(slices.DeleteFunc(slices.Clone(nodes), (*topology.Node).IsLeaving)) {
@@ -53,7 +54,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	p := newPlanner(c.Registry.Get(), c.Host.Region, c.Policy, reports)
 	blockers := p.listDecommissionBlockers()
-	replies := c.pollNodes(ctx, blockers, reportRequest{})
+	replies := c.pollNodes(ctx, blockers, &placementpb.ReportRequest{})
 	maps.Copy(replies, reports)
 	c.liveness.recordPoll(slices.Concat(nodes, blockers), replies)
 	dead := c.liveness.findDeadNodes(c.DeadNodeTimeout)

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -27,26 +30,28 @@ type keysRequest struct {
 	isByLoad bool
 }
 
-func (r *keysRequest) Code(c *codec.Codec) {
-	codec.Uint(c, &r.group)
-	codec.Bool(c, &r.isByLoad)
-}
-
 // weightedKey is a possible start of a range, with the weight of what lies before the next one.
 type weightedKey struct {
 	routingKey []byte
 	weight     int64
 }
 
-func (k *weightedKey) Code(c *codec.Codec) {
-	codec.Bytes(c, &k.routingKey)
-	codec.Int(c, &k.weight)
-}
-
 // weightedKeys are sorted and distinct.
 type weightedKeys []weightedKey
 
-func (k *weightedKeys) Code(c *codec.Codec) { codec.Messages(c, (*[]weightedKey)(k)) }
+func encodeKeys(keys weightedKeys) []byte {
+	return codec.MarshalProtobuf(&placementpb.WeightedKeys{Keys: codec.ConvertSlice(keys, func(key weightedKey) *placementpb.WeightedKeys_Key {
+		return &placementpb.WeightedKeys_Key{RoutingKey: key.routingKey, Weight: key.weight}
+	})})
+}
+
+func decodeKeys(data []byte) (weightedKeys, error) {
+	var message placementpb.WeightedKeys
+	err := proto.Unmarshal(data, &message)
+	return codec.ConvertSlice(message.Keys, func(key *placementpb.WeightedKeys_Key) weightedKey {
+		return weightedKey{key.RoutingKey, key.Weight}
+	}), err
+}
 
 func (k weightedKeys) sumWeights() (sum int64) {
 	for _, key := range k {
@@ -85,10 +90,11 @@ func (c *Controller) requestKeys(
 ) (keys weightedKeys, err error) {
 	ctx, cancel := context.WithTimeout(ctx, weighKeysTimeout)
 	defer cancel()
+	message := &placementpb.KeysRequest{Group: uint32(request.group), IsByLoad: request.isByLoad}
 	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk,
-		protocol.MethodWeighKeys, codec.Append(nil, &request))
+		protocol.MethodWeighKeys, codec.MarshalProtobuf(message))
 	if err == nil {
-		err = codec.Decode(reply, &keys)
+		keys, err = decodeKeys(reply)
 	}
 	return slices.DeleteFunc(keys, func(key weightedKey) bool {
 		entry := view.FindEntry(key.routingKey)
@@ -100,7 +106,7 @@ func (c *Controller) enqueueKeysCall(call transport.Request) {
 	select {
 	case c.keysCalls <- call:
 	default:
-		call.Reply(codec.Append(nil, new(weightedKeys)))
+		call.Reply(encodeKeys(nil))
 	}
 }
 
@@ -112,7 +118,7 @@ func (c *Controller) serveKeysCalls(ctx context.Context) {
 			if err != nil {
 				c.Host.Logger.Warn("no keys could be chosen to divide a group", "error", err)
 			}
-			call.Reply(codec.Append(nil, &keys))
+			call.Reply(encodeKeys(keys))
 		case <-ctx.Done():
 			return
 		}
@@ -121,15 +127,15 @@ func (c *Controller) serveKeysCalls(ctx context.Context) {
 
 // weighKeys offers split keys that separate no colocated rows.
 func (c *Controller) weighKeys(ctx context.Context, payload []byte) (weightedKeys, error) {
-	var request keysRequest
-	if err := codec.Decode(payload, &request); err != nil {
+	var request placementpb.KeysRequest
+	if err := proto.Unmarshal(payload, &request); err != nil {
 		return nil, err
 	}
 	weigh := c.weighBySize
-	if request.isByLoad {
+	if request.IsByLoad {
 		weigh = c.weighByLoad
 	}
-	keys, err := weigh(request.group)
+	keys, err := weigh(kv.GroupID(request.Group))
 	for i := 0; i < len(keys) && err == nil; i++ {
 		keys[i].routingKey, err = c.AlignSplitKey(ctx, keys[i].routingKey)
 	}

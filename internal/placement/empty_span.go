@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
 
@@ -27,7 +28,7 @@ func (c *Controller) PlaceEmptySpan(ctx context.Context, span kv.Span) {
 	})
 	if err == nil {
 		err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-			p := newPlanner(view, home, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(home), reportRequest{}))
+			p := newPlanner(view, home, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(home), &placementpb.ReportRequest{}))
 			_, moved, _ := span.Cut(view.FindEntry(span.Start).Span)
 			source, err := p.findMoveSource(moved)
 			if err != nil {

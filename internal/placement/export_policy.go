@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
 
@@ -56,7 +57,7 @@ func (c *Controller) SetExportPolicy(ctx context.Context, region kv.RegionID, se
 		if policy.ExportsAll || !view.GetExportPolicy(region).ExportsAll {
 			return []topology.Record{policy}, nil
 		}
-		p := newPlanner(view, region, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(region), reportRequest{}))
+		p := newPlanner(view, region, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(region), &placementpb.ReportRequest{}))
 		p.addChange(policy)
 		err := p.excludeGroups()
 		return p.listRecords(), err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
 
@@ -49,7 +50,7 @@ func (e *exporter) runRound(ctx context.Context) error {
 	nodes := slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
 		return !slices.ContainsFunc(groups, func(group *topology.Group) bool { return group.IsExportedTo(node.ID) })
 	})
-	p.reports = e.pollNodes(ctx, nodes, reportRequest{omitsSizes: true})
+	p.reports = e.pollNodes(ctx, nodes, &placementpb.ReportRequest{OmitsSizes: true})
 	if isDue {
 		e.recordPoll(p, nodes, groups)
 	}
@@ -81,7 +82,7 @@ func (e *exporter) planGroups(
 		p.isLive = func(id kv.NodeID) bool {
 			if node := p.view.Nodes[id]; !slices.Contains(polled, node) {
 				polled = append(polled, node)
-				maps.Copy(p.reports, e.pollNodes(ctx, []*topology.Node{node}, reportRequest{omitsSizes: true}))
+				maps.Copy(p.reports, e.pollNodes(ctx, []*topology.Node{node}, &placementpb.ReportRequest{OmitsSizes: true}))
 			}
 			if report := p.reports[id]; report != nil {
 				return !report.IsLowOnSpace

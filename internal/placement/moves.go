@@ -15,6 +15,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -32,7 +33,7 @@ func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target k
 	}
 	span, home := ranges[index].Span, kv.GetPartition(routingKey).Home
 	err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		p := newPlanner(view, home, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(home), reportRequest{}))
+		p := newPlanner(view, home, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(home), &placementpb.ReportRequest{}))
 		if len(p.reports) == 0 {
 			return nil, pgerror.New(pgerror.RegionUnavailable, "region %s is unreachable", view.GetRegionName(home))
 		}

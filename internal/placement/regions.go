@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
 
@@ -38,7 +39,7 @@ func CountRequiredNodes(view *topology.Topology) int {
 // that is homed there has a leader.
 func (c *Controller) IsRegionServing(ctx context.Context, region kv.RegionID) bool {
 	view, currentCount := c.Registry.Get(), 0
-	reports := c.pollNodes(ctx, view.ListRegionNodes(region), reportRequest{})
+	reports := c.pollNodes(ctx, view.ListRegionNodes(region), &placementpb.ReportRequest{})
 	for _, report := range reports {
 		if report.FindReplica(kv.GlobalGroup).isCurrent() {
 			currentCount++
@@ -79,7 +80,7 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeve
 
 func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.RegionID) bool {
 	view := c.Registry.Get()
-	reports := c.pollNodes(ctx, view.ListRegionNodes(region), reportRequest{countsOutcomes: true})
+	reports := c.pollNodes(ctx, view.ListRegionNodes(region), &placementpb.ReportRequest{CountsOutcomes: true})
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		leader := reports.FindLeader(group.ID)
 		return group.Partition.Home == region && (leader == 0 || reports[leader].FindReplica(group.ID).PendingCount > 0)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/replication"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
@@ -68,51 +71,6 @@ type ReplicaReport struct {
 	ToleratedLosses int
 }
 
-// Code implements codec.Message.
-func (r *NodeReport) Code(c *codec.Codec) {
-	codec.Int(c, &r.Uptime)
-	codec.Int(c, &r.BusyTime)
-	codec.Uint(c, &r.FreeBytes)
-	codec.Uint(c, &r.TotalBytes)
-	codec.Bool(c, &r.IsLowOnSpace)
-	codec.Messages(c, &r.Replicas)
-	codec.Messages(c, &r.Witnesses)
-}
-
-// Code implements codec.Message.
-func (r *WitnessReport) Code(c *codec.Codec) {
-	codec.Uint(c, &r.Group)
-	codec.Uint(c, &r.FirstIndex)
-	codec.Uint(c, &r.LastIndex)
-	codec.Int(c, &r.Closed)
-	codec.Bool(c, &r.IsContiguous)
-	codec.Int(c, &r.ClosedLag)
-	codec.Bool(c, &r.IsOverQuota)
-	codec.Bool(c, &r.IsFull)
-	codec.Uint(c, &r.DiskBytes)
-}
-
-// Code implements codec.Message.
-func (r *ReplicaReport) Code(c *codec.Codec) {
-	codec.Uint(c, &r.Group)
-	codec.String(c, &r.Role)
-	codec.Uint(c, &r.Leader)
-	codec.Slice(c, &r.Voters, codec.Uint)
-	codec.Uint(c, &r.AppliedIndex)
-	codec.Bool(c, &r.HasClosed)
-	codec.Int(c, &r.ClosedLag)
-	codec.Uint(c, &r.DiskBytes)
-	codec.Int(c, &r.UnflushedBytes)
-	codec.Bool(c, &r.IsRewriting)
-	codec.Uint(c, &r.RequestCount)
-	codec.Int(c, &r.PendingCount)
-	codec.Int(c, &r.LockCount)
-	codec.Bool(c, &r.IsRetirable)
-	codec.Uint(c, &r.DurableIndex)
-	codec.Bool(c, &r.IsStoreExported)
-	codec.Int(c, &r.ToleratedLosses)
-}
-
 // FindReplica returns the node's replica of group, or the zero value. r may be nil.
 func (r *NodeReport) FindReplica(group kv.GroupID) ReplicaReport {
 	for i := 0; r != nil && i < len(r.Replicas); i++ {
@@ -146,30 +104,15 @@ func (r Reports) FindLeader(group kv.GroupID) kv.NodeID {
 	return 0
 }
 
-type reportRequest struct {
-	isFromCoordinator bool
-	// countsOutcomes adds host.Host.CountNeededOutcomes to each PendingCount, and 1 for changes that a feed needs.
-	countsOutcomes bool
-	// omitsSizes leaves each ReplicaReport.DiskBytes zero, which spares the node a search of its store.
-	omitsSizes bool
-}
-
-func (r *reportRequest) Code(c *codec.Codec) {
-	codec.Bool(c, &r.isFromCoordinator)
-	codec.Bool(c, &r.countsOutcomes)
-	codec.Bool(c, &r.omitsSizes)
-}
-
 // CollectReports asks every node of the cluster for its report.
 func (c *Controller) CollectReports(ctx context.Context) Reports {
-	return c.pollNodes(ctx, c.Registry.Get().ListNodes(), reportRequest{})
+	return c.pollNodes(ctx, c.Registry.Get().ListNodes(), &placementpb.ReportRequest{})
 }
 
-func (c *Controller) pollNodes(ctx context.Context, nodes []*topology.Node, request reportRequest) Reports {
+func (c *Controller) pollNodes(ctx context.Context, nodes []*topology.Node, request *placementpb.ReportRequest) Reports {
 	reports := Reports{}
-	for node, reply := range c.Host.PollNodes(ctx, nodes, protocol.MethodGetPlacementReport,
-		codec.Append(nil, &request)) {
-		if report := new(NodeReport); codec.Decode(reply, report) == nil {
+	for node, reply := range c.Host.PollNodes(ctx, nodes, protocol.MethodGetPlacementReport, codec.MarshalProtobuf(request)) {
+		if report, err := decodeReport(reply); err == nil {
 			reports[node] = report
 		}
 	}
@@ -177,12 +120,12 @@ func (c *Controller) pollNodes(ctx context.Context, nodes []*topology.Node, requ
 }
 
 func (c *Controller) serveReport(call transport.Request) {
-	var request reportRequest
-	if codec.Decode(call.Payload, &request) == nil && request.isFromCoordinator && call.From < c.Host.Node {
+	request := new(placementpb.ReportRequest)
+	if proto.Unmarshal(call.Payload, request) == nil && request.IsFromCoordinator && call.From < c.Host.Node {
 		c.unpolledCount.Store(0)
 	}
 	report := c.buildReport(request)
-	if request.countsOutcomes {
+	if request.CountsOutcomes {
 		for i := range report.Replicas {
 			report.Replicas[i].PendingCount += c.Host.CountNeededOutcomes(report.Replicas[i].Group)
 			if c.Host.RetainsChanges(report.Replicas[i].Group) {
@@ -190,13 +133,13 @@ func (c *Controller) serveReport(call transport.Request) {
 			}
 		}
 	}
-	call.Reply(codec.Append(nil, report))
+	call.Reply(encodeReport(report))
 }
 
 // BuildReport describes this node.
-func (c *Controller) BuildReport() *NodeReport { return c.buildReport(reportRequest{}) }
+func (c *Controller) BuildReport() *NodeReport { return c.buildReport(&placementpb.ReportRequest{}) }
 
-func (c *Controller) buildReport(request reportRequest) *NodeReport {
+func (c *Controller) buildReport(request *placementpb.ReportRequest) *NodeReport {
 	report := &NodeReport{Uptime: time.Since(c.startTime), IsLowOnSpace: c.Replication.DropsReadReplicas()}
 	for group, log := range c.Replication.DescribeWitnessedLogs() {
 		report.Witnesses = append(report.Witnesses, WitnessReport{
@@ -217,7 +160,7 @@ func (c *Controller) buildReport(request reportRequest) *NodeReport {
 			AppliedIndex: status.AppliedIndex, DurableIndex: status.DurableIndex,
 			RequestCount: c.Host.CountRequests(status.Group), IsRetirable: c.Host.IsRetirable(status.Group),
 		}
-		if !request.omitsSizes {
+		if !request.OmitsSizes {
 			// The engine reports a failed read itself; the size is then 0.
 			replica.DiskBytes, _ = c.Host.Engine.Group(status.Group).EstimateBytes(storage.AllKeys)
 		}

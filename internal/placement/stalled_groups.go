@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -40,7 +41,7 @@ func (c *coordinator) findStalledGroups(
 			}
 		}
 	}
-	c.pollNodes(ctx, voters, reportRequest{}).deleteActiveGroups(stalled)
+	c.pollNodes(ctx, voters, &placementpb.ReportRequest{}).deleteActiveGroups(stalled)
 	return stalled
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterversion"
@@ -40,11 +41,10 @@ const (
 type VersionReports map[kv.NodeID]*placementpb.VersionReport
 
 func (c *Controller) serveVersions(call transport.Request) {
-	reply, _ := proto.Marshal(&placementpb.VersionReport{ // On failure the node reports no version.
+	call.Reply(codec.MarshalProtobuf(&placementpb.VersionReport{
 		Release: c.Release, OldestVersion: uint32(c.Versions.Oldest), LatestVersion: uint32(c.Versions.Latest),
 		RequiredVersion: uint32(c.Host.Transport.GetRequiredVersion()),
-	})
-	call.Reply(reply)
+	}))
 }
 
 // CollectVersions asks every member of view for its versions.

@@ -30,8 +30,7 @@ func encodeReply(r *reply) []byte {
 			MayLackRecord: s.MayLackRecord, ValidThrough: int64(s.ValidThrough),
 		})
 	}
-	data, _ := proto.Marshal(message) // It fails only for invalid UTF-8.
-	return data
+	return codec.MarshalProtobuf(message)
 }
 
 func decodeReply(data []byte) (*reply, error) {

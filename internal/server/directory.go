@@ -52,10 +52,15 @@ func (m *membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.node)
 	codec.Bool(c, &m.isBootstrapPending)
 	m.view.Code(c)
-	if node := m.view.Nodes[m.node]; c.Decoding() &&
-		(node == nil || int(node.Region) > len(m.view.Regions) || m.view.Groups[kv.GlobalGroup] == nil) {
+	if c.Decoding() && !m.isComplete() {
 		c.Fail()
 	}
+}
+
+// isComplete reports whether the view has the node, its region and the global group.
+func (m *membership) isComplete() bool {
+	node := m.view.Nodes[m.node]
+	return node != nil && int(node.Region) <= len(m.view.Regions) && m.view.Groups[kv.GlobalGroup] != nil
 }
 
 // getTransportCluster returns the name under which nodes connect. Each fence of the global group changes it, which

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/serverpb"
 )
 
 // This file keeps two processes from running as one node. Each asks who answers at an address.
@@ -16,12 +19,12 @@ const duplicateCheckTimeout = 2 * time.Second
 // checkAddressOwner returns a refusedError if a process other than started answers at its address, and another error
 // if none does.
 func (n *instance) checkAddressOwner(ctx context.Context, started *nodeDescription) error {
-	var owner nodeDescription
-	err := callAddress(ctx, n.transport, started.address, protocol.MethodDescribe, &emptyMessage{}, &owner)
+	var owner serverpb.NodeDescription
+	err := callAddress(ctx, n.transport, started.address, protocol.MethodDescribe, new(emptypb.Empty), &owner)
 	if err != nil {
 		return fmt.Errorf("the advertised address %s does not answer: %w", started.address, err)
 	}
-	if owner.run != started.run {
+	if owner.Run != started.run {
 		return refusedError{fmt.Errorf("another node is running at %s; correct --advertise", started.address)}
 	}
 	return nil
@@ -35,9 +38,9 @@ func (n *instance) checkNotDuplicate(ctx context.Context, started *nodeDescripti
 	}
 	ctx, cancel := context.WithTimeout(ctx, duplicateCheckTimeout)
 	defer cancel()
-	var owner nodeDescription
-	if callAddress(ctx, n.transport, registered.Address, protocol.MethodDescribe, &emptyMessage{}, &owner) == nil &&
-		owner.cluster == started.cluster && owner.node == started.node && owner.run != started.run {
+	var owner serverpb.NodeDescription
+	if callAddress(ctx, n.transport, registered.Address, protocol.MethodDescribe, new(emptypb.Empty), &owner) == nil &&
+		owner.Cluster == started.cluster && owner.Node == uint32(started.node) && owner.Run != started.run {
 		return refusedError{fmt.Errorf("node %d is running at %s, and this data directory is a copy of its own; "+
 			"start with an empty directory", started.node, registered.Address)}
 	}

@@ -12,14 +12,16 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
+	"regionsql/internal/server/serverpb"
 	"regionsql/internal/sql"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -84,9 +86,9 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 	if err := distributeMemberships(ctx, endpoint, view); err != nil {
 		return nil, err
 	}
-	request := &catalogRequest{config.RootPassword}
+	request := &serverpb.CatalogRequest{RootPassword: []byte(config.RootPassword)}
 	return view, callUntilAnswered(ctx, endpoint, nodes[0].address, protocol.MethodCreateCatalog,
-		request, &emptyMessage{})
+		request, new(emptypb.Empty))
 }
 
 func discoverNodes(
@@ -122,9 +124,11 @@ func describeNodes(ctx context.Context, endpoint *transport.Transport, addresses
 	nodes := make([]*nodeDescription, len(addresses))
 	calls, ctx := errgroup.WithContext(ctx)
 	for i, address := range addresses {
-		nodes[i] = new(nodeDescription)
 		calls.Go(func() error {
-			return callUntilAnswered(ctx, endpoint, address, protocol.MethodDescribe, &emptyMessage{}, nodes[i])
+			var reply serverpb.NodeDescription
+			err := callUntilAnswered(ctx, endpoint, address, protocol.MethodDescribe, new(emptypb.Empty), &reply)
+			nodes[i] = decodeDescription(&reply)
+			return err
 		})
 	}
 	return nodes, calls.Wait()
@@ -174,7 +178,7 @@ func distributeMemberships(ctx context.Context, endpoint *transport.Transport, v
 	cluster := rand.Text()
 	initializeNode := func(node *topology.Node) error {
 		member := &membership{cluster: cluster, node: node.ID, isBootstrapPending: true, view: *view}
-		return callUntilAnswered(ctx, endpoint, node.Address, protocol.MethodInitialize, member, &emptyMessage{})
+		return callUntilAnswered(ctx, endpoint, node.Address, protocol.MethodInitialize, encodeMembership(member), new(emptypb.Empty))
 	}
 	// Of two concurrent runs of one command, only the one that gets the first node continues.
 	nodes := view.ListNodes()
@@ -189,7 +193,7 @@ func distributeMemberships(ctx context.Context, endpoint *transport.Transport, v
 }
 
 func callUntilAnswered(ctx context.Context, endpoint *transport.Transport, address string, method transport.Method,
-	request, response codec.Message) error {
+	request, response proto.Message) error {
 	for {
 		err := callAddress(ctx, endpoint, address, method, request, response)
 		if err == nil {

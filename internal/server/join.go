@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/recovery"
+	"regionsql/internal/server/serverpb"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
@@ -108,16 +108,16 @@ func (n *instance) announceUntilAdmitted() error {
 	for attempt, backoff := 0, minJoinBackoff; ; attempt, backoff = attempt+1, min(2*backoff, maxJoinBackoff) {
 		addresses := n.listJoinAddresses()
 		address := addresses[attempt%len(addresses)]
-		var member membership
+		var member serverpb.Membership
 		ctx, cancel := context.WithTimeout(n.ctx, joinTimeout)
 		description := n.describeNode()
-		err := callAddress(ctx, n.transport, address, protocol.MethodJoin, description, &member)
+		err := callAddress(ctx, n.transport, address, protocol.MethodJoin, encodeDescription(description), &member)
 		cancel()
 		switch {
 		case description.fenceTime != n.describeNode().fenceTime:
 			// The reply refers to the cluster that a recovery has just taken this node from.
 		case err == nil:
-			return n.adoptMembership(&member)
+			return n.receiveMembership(&member)
 		case isRefused(err):
 			return fmt.Errorf("join the cluster through %s: %w", address, err)
 		case warningTimes[address].IsZero():
@@ -145,7 +145,7 @@ func (n *instance) listJoinAddresses() (addresses []string) {
 // admitNode serves protocol.MethodJoin. Only a node that can read the global group answers. Its topology is
 // therefore current, and no initial voter can join in place of being initialized before a majority
 // of them has created that group.
-func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
+func (n *instance) admitNode(started *nodeDescription) (*membership, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, joinTimeout)
 	defer cancel()
 	member := new(membership)

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/serverpb"
 	"regionsql/internal/transport"
 )
 
@@ -48,51 +52,70 @@ type nodeDescription struct {
 	versions clusterversion.Range
 }
 
-func (d *nodeDescription) Code(c *codec.Codec) {
-	codec.String(c, &d.cluster)
-	codec.Uint(c, &d.node)
-	codec.String(c, &d.region)
-	codec.String(c, &d.zone)
-	codec.String(c, &d.address)
-	codec.Int(c, &d.maxClockOffset)
-	codec.Int(c, &d.startTime)
-	codec.Int(c, &d.fenceTime)
-	codec.Uint(c, &d.run)
-	codec.Slice(c, &d.joinAddresses, codec.String)
-	d.versions.Code(c)
+func encodeDescription(d *nodeDescription) *serverpb.NodeDescription {
+	return &serverpb.NodeDescription{
+		Cluster: d.cluster, Node: uint32(d.node), Region: d.region, Zone: d.zone, Address: d.address,
+		MaxClockOffsetNanoseconds: int64(d.maxClockOffset), StartTime: int64(d.startTime), FenceTime: int64(d.fenceTime), Run: d.run,
+		JoinAddresses: d.joinAddresses, OldestVersion: uint32(d.versions.Oldest), LatestVersion: uint32(d.versions.Latest),
+	}
 }
 
-type catalogRequest struct{ rootPassword string }
+func decodeDescription(m *serverpb.NodeDescription) *nodeDescription {
+	return &nodeDescription{
+		cluster: m.Cluster, node: kv.NodeID(m.Node), region: m.Region, zone: m.Zone, address: m.Address,
+		maxClockOffset: time.Duration(m.MaxClockOffsetNanoseconds), startTime: hlc.Timestamp(m.StartTime),
+		fenceTime: hlc.Timestamp(m.FenceTime), run: m.Run, joinAddresses: m.JoinAddresses,
+		versions: clusterversion.Range{Oldest: clusterversion.Version(m.OldestVersion), Latest: clusterversion.Version(m.LatestVersion)},
+	}
+}
 
-func (r *catalogRequest) Code(c *codec.Codec) { codec.String(c, &r.rootPassword) }
+func encodeMembership(member *membership) *serverpb.Membership {
+	return &serverpb.Membership{
+		Cluster: member.cluster, Node: uint32(member.node), IsBootstrapPending: member.isBootstrapPending,
+		Topology: codec.Append(nil, &member.view),
+	}
+}
 
-type emptyMessage struct{}
-
-func (*emptyMessage) Code(*codec.Codec) {}
+// receiveMembership is adoptMembership for a message.
+func (n *instance) receiveMembership(m *serverpb.Membership) error {
+	member := &membership{cluster: m.Cluster, node: kv.NodeID(m.Node), isBootstrapPending: m.IsBootstrapPending}
+	if codec.Decode(m.Topology, &member.view) != nil || !member.isComplete() {
+		return codec.ErrMalformed
+	}
+	return n.adoptMembership(member)
+}
 
 func (n *instance) registerHandlers() {
-	registerHandler(n, protocol.MethodDescribe, func(*emptyMessage) (codec.Message, error) {
-		return n.describeNode(), nil
+	registerHandler(n, protocol.MethodDescribe, func(*emptypb.Empty) (proto.Message, error) {
+		return encodeDescription(n.describeNode()), nil
 	})
-	registerHandler(n, protocol.MethodJoin, n.admitNode)
-	registerHandler(n, protocol.MethodRecordStop, n.serveStopRequest)
-	registerHandler(n, protocol.MethodInitialize, func(member *membership) (codec.Message, error) {
-		return &emptyMessage{}, n.adoptMembership(member)
+	registerHandler(n, protocol.MethodJoin, func(started *serverpb.NodeDescription) (proto.Message, error) {
+		member, err := n.admitNode(decodeDescription(started))
+		if err != nil {
+			return nil, err
+		}
+		return encodeMembership(member), nil
 	})
-	registerHandler(n, protocol.MethodCreateCatalog, func(request *catalogRequest) (codec.Message, error) {
-		return &emptyMessage{}, n.createCatalog(request.rootPassword)
+	registerHandler(n, protocol.MethodRecordStop, func(request *serverpb.StopRequest) (proto.Message, error) {
+		return new(emptypb.Empty), n.serveStopRequest(request)
+	})
+	registerHandler(n, protocol.MethodInitialize, func(member *serverpb.Membership) (proto.Message, error) {
+		return new(emptypb.Empty), n.receiveMembership(member)
+	})
+	registerHandler(n, protocol.MethodCreateCatalog, func(request *serverpb.CatalogRequest) (proto.Message, error) {
+		return new(emptypb.Empty), n.createCatalog(string(request.RootPassword))
 	})
 }
 
 func registerHandler[T any, P interface {
 	*T
-	codec.Message
-}](n *instance, method transport.Method, handle func(P) (codec.Message, error)) {
+	proto.Message
+}](n *instance, method transport.Method, handle func(P) (proto.Message, error)) {
 	n.transport.HandleAnonymous(method, func(call transport.Request) {
 		n.startTask(func() error {
-			var response codec.Message
+			var response proto.Message
 			request := P(new(T))
-			err := codec.Decode(call.Payload, request)
+			err := proto.Unmarshal(call.Payload, request)
 			if err == nil {
 				response, err = handle(request)
 			}
@@ -102,10 +125,14 @@ func registerHandler[T any, P interface {
 	})
 }
 
-func encodeReply(response codec.Message, err error) []byte {
+func encodeReply(response proto.Message, err error) []byte {
+	var body []byte
+	if err == nil {
+		body, err = proto.Marshal(response)
+	}
 	switch {
 	case err == nil:
-		return codec.Append([]byte{statusSucceeded}, response)
+		return append([]byte{statusSucceeded}, body...)
 	case isRefused(err):
 		return append([]byte{statusRefused}, err.Error()...)
 	default:
@@ -114,15 +141,19 @@ func encodeReply(response codec.Message, err error) []byte {
 }
 
 func callAddress(ctx context.Context, endpoint *transport.Transport, address string, method transport.Method,
-	request, response codec.Message) error {
-	reply, err := endpoint.CallAddress(ctx, address, method, codec.Append(nil, request))
+	request, response proto.Message) error {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return refusedError{err}
+	}
+	reply, err := endpoint.CallAddress(ctx, address, method, payload)
 	switch {
 	case err != nil:
 		return err
 	case len(reply) == 0:
 		return codec.ErrMalformed
 	case reply[0] == statusSucceeded:
-		return codec.Decode(reply[1:], response)
+		return proto.Unmarshal(reply[1:], response)
 	case reply[0] == statusRefused:
 		return refusedError{errors.New(string(reply[1:]))}
 	default:

@@ -7,29 +7,19 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
+	"regionsql/internal/server/serverpb"
 	"regionsql/internal/topology"
 )
 
 // stopRecordTimeout bounds the delay of a stop while the global group is unavailable, as when all nodes stop.
 const stopRecordTimeout = 2 * time.Second
-
-// stopRequest asks a node to save the record of another, whose own replicas have stopped.
-type stopRequest struct {
-	node   kv.NodeID
-	run    uint64
-	record replication.StopRecord
-}
-
-func (r *stopRequest) Code(c *codec.Codec) {
-	codec.Uint(c, &r.node)
-	codec.Uint(c, &r.run)
-	r.record.Code(c)
-}
 
 // consumeStopRecord records this start in the global group, and passes on the record of the previous stop.
 func (n *instance) consumeStopRecord(l *layers) {
@@ -61,7 +51,8 @@ func (s *Server) RecordStop() {
 
 func (n *instance) recordStop(ctx context.Context, running *layers) (err error) {
 	self := n.identity.Load()
-	request := &stopRequest{self.node, n.run, running.replication.StopCleanly()}
+	record := running.replication.StopCleanly()
+	request := &serverpb.StopRequest{Node: uint32(self.node), Run: n.run, Record: codec.Append(nil, &record)}
 	peers := slices.DeleteFunc(listNearPeers(self.registry.Get(), self.node), func(peer *topology.Node) bool {
 		return !n.transport.IsReachable(peer.ID)
 	})
@@ -69,7 +60,7 @@ func (n *instance) recordStop(ctx context.Context, running *layers) (err error) 
 		return cmp.Compare(n.transport.RoundTrip(a.ID), n.transport.RoundTrip(b.ID))
 	})
 	for _, peer := range peers {
-		err = callAddress(ctx, n.transport, peer.Address, protocol.MethodRecordStop, request, &emptyMessage{})
+		err = callAddress(ctx, n.transport, peer.Address, protocol.MethodRecordStop, request, new(emptypb.Empty))
 		if err == nil {
 			break
 		}
@@ -78,8 +69,12 @@ func (n *instance) recordStop(ctx context.Context, running *layers) (err error) 
 }
 
 // serveStopRequest serves protocol.MethodRecordStop.
-func (n *instance) serveStopRequest(request *stopRequest) (codec.Message, error) {
-	return &emptyMessage{}, n.useLayers(n.ctx, func(ctx context.Context, running *layers) error {
-		return running.placement.RecordStop(ctx, request.node, request.run, request.record)
+func (n *instance) serveStopRequest(request *serverpb.StopRequest) error {
+	var record replication.StopRecord
+	if err := codec.Decode(request.Record, &record); err != nil {
+		return err
+	}
+	return n.useLayers(n.ctx, func(ctx context.Context, running *layers) error {
+		return running.placement.RecordStop(ctx, kv.NodeID(request.Node), request.Run, record)
 	})
 }

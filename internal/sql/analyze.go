@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
@@ -14,6 +15,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqlpb"
 	"regionsql/internal/transport"
 )
 
@@ -68,7 +70,7 @@ func (s *Session) analyzeTables(relations []*schema.Table) error {
 			continue
 		}
 		s.engine.node.TableStatistics.Refresh(ctx, s.getCatalog(), relation)
-		request := codec.Append(nil, &analyzeRequest{relation.OID})
+		request := codec.MarshalProtobuf(&sqlpb.AnalyzeRequest{Table: uint32(relation.OID)})
 		replies := s.engine.callPeers(ctx, peers, protocol.MethodAnalyze, request, analyzeTimeout)
 		// An unreachable node delays only the first table.
 		peers = slices.DeleteFunc(peers, func(node kv.NodeID) bool { return len(replies[node]) == 0 })
@@ -76,22 +78,17 @@ func (s *Session) analyzeTables(relations []*schema.Table) error {
 	return context.Cause(ctx)
 }
 
-// analyzeRequest is the request of protocol.MethodAnalyze.
-type analyzeRequest struct{ table schema.OID }
-
-func (m *analyzeRequest) Code(c *codec.Codec) { codec.Uint(c, &m.table) }
-
 func (e *Engine) serveAnalyze(request transport.Request) {
-	var message analyzeRequest
-	if codec.Decode(request.Payload, &message) != nil {
+	var message sqlpb.AnalyzeRequest
+	if proto.Unmarshal(request.Payload, &message) != nil {
 		request.Reply(nil)
 		return
 	}
 	go func() {
 		catalog, err := e.node.ReadCatalog(e.ctx, kv.StatementOptions{UnavailableTimeout: analyzeTimeout})
-		if err == nil && catalog.GetTable(message.table) != nil {
-			e.node.TableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(message.table))
+		if oid := schema.OID(message.Table); err == nil && catalog.GetTable(oid) != nil {
+			e.node.TableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(oid))
 		}
-		request.Reply(codec.Append(nil, &message))
+		request.Reply(codec.MarshalProtobuf(&message))
 	}()
 }

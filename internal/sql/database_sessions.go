@@ -9,12 +9,14 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqlpb"
 	"regionsql/internal/transport"
 )
 
@@ -27,17 +29,6 @@ const (
 	sessionListTimeout = 2 * time.Second
 )
 
-// databaseSessions is both the request and the response of protocol.MethodListSessions.
-type databaseSessions struct {
-	database schema.OID
-	pids     []int32
-}
-
-func (m *databaseSessions) Code(c *codec.Codec) {
-	codec.Uint(c, &m.database)
-	codec.Slice(c, &m.pids, codec.Int)
-}
-
 func (e *Engine) listLocalPIDs(database schema.OID) (pids []int32) {
 	for _, session := range e.listSessions() {
 		if session.database.OID == database {
@@ -48,21 +39,21 @@ func (e *Engine) listLocalPIDs(database schema.OID) (pids []int32) {
 }
 
 func (e *Engine) serveListSessions(request transport.Request) {
-	var message databaseSessions
-	if err := codec.Decode(request.Payload, &message); err == nil {
-		message.pids = e.listLocalPIDs(message.database)
+	var message sqlpb.DatabaseSessions
+	if err := proto.Unmarshal(request.Payload, &message); err == nil {
+		message.Pids = e.listLocalPIDs(schema.OID(message.Database))
 	}
-	request.Reply(codec.Append(nil, &message))
+	request.Reply(codec.MarshalProtobuf(&message))
 }
 
 // listClusterPIDs returns the process IDs of the sessions of database on all reachable nodes.
 func (e *Engine) listClusterPIDs(ctx context.Context, database schema.OID) []int32 {
 	pids := e.listLocalPIDs(database)
-	request := codec.Append(nil, &databaseSessions{database: database})
+	request := codec.MarshalProtobuf(&sqlpb.DatabaseSessions{Database: uint32(database)})
 	for _, reply := range e.callPeers(ctx, e.listPeers(), protocol.MethodListSessions, request, sessionListTimeout) {
-		var message databaseSessions
-		if codec.Decode(reply, &message) == nil {
-			pids = append(pids, message.pids...)
+		var message sqlpb.DatabaseSessions
+		if proto.Unmarshal(reply, &message) == nil {
+			pids = append(pids, message.Pids...)
 		}
 	}
 	return pids

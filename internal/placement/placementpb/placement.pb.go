@@ -93,6 +93,594 @@ func (x *VersionReport) GetRequiredVersion() uint32 {
 	return 0
 }
 
+// ReportRequest is the request of MethodGetPlacementReport.
+type ReportRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IsFromCoordinator bool                   `protobuf:"varint,1,opt,name=is_from_coordinator,json=isFromCoordinator,proto3" json:"is_from_coordinator,omitempty"`
+	// counts_outcomes adds host.Host.CountNeededOutcomes to each pending_count.
+	CountsOutcomes bool `protobuf:"varint,2,opt,name=counts_outcomes,json=countsOutcomes,proto3" json:"counts_outcomes,omitempty"`
+	// omits_sizes leaves each replica's disk_bytes zero, which spares the node a search of its store.
+	OmitsSizes    bool `protobuf:"varint,3,opt,name=omits_sizes,json=omitsSizes,proto3" json:"omits_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReportRequest) GetIsFromCoordinator() bool {
+	if x != nil {
+		return x.IsFromCoordinator
+	}
+	return false
+}
+
+func (x *ReportRequest) GetCountsOutcomes() bool {
+	if x != nil {
+		return x.CountsOutcomes
+	}
+	return false
+}
+
+func (x *ReportRequest) GetOmitsSizes() bool {
+	if x != nil {
+		return x.OmitsSizes
+	}
+	return false
+}
+
+// NodeReport is placement.NodeReport, which documents the fields.
+type NodeReport struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	BusyNanoseconds   int64                  `protobuf:"varint,2,opt,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty"`
+	FreeBytes         uint64                 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes        uint64                 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	IsLowOnSpace      bool                   `protobuf:"varint,5,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	Replicas          []*ReplicaReport       `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Witnesses         []*WitnessReport       `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_placement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeReport) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeReport) GetBusyNanoseconds() int64 {
+	if x != nil {
+		return x.BusyNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeReport) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsLowOnSpace() bool {
+	if x != nil {
+		return x.IsLowOnSpace
+	}
+	return false
+}
+
+func (x *NodeReport) GetReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NodeReport) GetWitnesses() []*WitnessReport {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// ReplicaReport is placement.ReplicaReport.
+type ReplicaReport struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Group                uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Role                 string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Leader               uint32                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voters               []uint32               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	AppliedIndex         uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	HasClosed            bool                   `protobuf:"varint,6,opt,name=has_closed,json=hasClosed,proto3" json:"has_closed,omitempty"`
+	ClosedLagNanoseconds int64                  `protobuf:"zigzag64,7,opt,name=closed_lag_nanoseconds,json=closedLagNanoseconds,proto3" json:"closed_lag_nanoseconds,omitempty"`
+	DiskBytes            uint64                 `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	UnflushedBytes       int64                  `protobuf:"varint,9,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	IsRewriting          bool                   `protobuf:"varint,10,opt,name=is_rewriting,json=isRewriting,proto3" json:"is_rewriting,omitempty"`
+	RequestCount         uint64                 `protobuf:"varint,11,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	PendingCount         int64                  `protobuf:"varint,12,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	LockCount            int64                  `protobuf:"varint,13,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	IsRetirable          bool                   `protobuf:"varint,14,opt,name=is_retirable,json=isRetirable,proto3" json:"is_retirable,omitempty"`
+	DurableIndex         uint64                 `protobuf:"varint,15,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	IsStoreExported      bool                   `protobuf:"varint,16,opt,name=is_store_exported,json=isStoreExported,proto3" json:"is_store_exported,omitempty"`
+	ToleratedLosses      int64                  `protobuf:"varint,17,opt,name=tolerated_losses,json=toleratedLosses,proto3" json:"tolerated_losses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReplicaReport) Reset() {
+	*x = ReplicaReport{}
+	mi := &file_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport) ProtoMessage() {}
+
+func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
+func (*ReplicaReport) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaReport) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetHasClosed() bool {
+	if x != nil {
+		return x.HasClosed
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetClosedLagNanoseconds() int64 {
+	if x != nil {
+		return x.ClosedLagNanoseconds
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetUnflushedBytes() int64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsRewriting() bool {
+	if x != nil {
+		return x.IsRewriting
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetPendingCount() int64 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetLockCount() int64 {
+	if x != nil {
+		return x.LockCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsRetirable() bool {
+	if x != nil {
+		return x.IsRetirable
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsStoreExported() bool {
+	if x != nil {
+		return x.IsStoreExported
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetToleratedLosses() int64 {
+	if x != nil {
+		return x.ToleratedLosses
+	}
+	return 0
+}
+
+// WitnessReport is placement.WitnessReport.
+type WitnessReport struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Group                uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	FirstIndex           uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex            uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Closed               int64                  `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	IsContiguous         bool                   `protobuf:"varint,5,opt,name=is_contiguous,json=isContiguous,proto3" json:"is_contiguous,omitempty"`
+	ClosedLagNanoseconds int64                  `protobuf:"zigzag64,6,opt,name=closed_lag_nanoseconds,json=closedLagNanoseconds,proto3" json:"closed_lag_nanoseconds,omitempty"`
+	IsOverQuota          bool                   `protobuf:"varint,7,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
+	IsFull               bool                   `protobuf:"varint,8,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	DiskBytes            uint64                 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessReport) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetIsContiguous() bool {
+	if x != nil {
+		return x.IsContiguous
+	}
+	return false
+}
+
+func (x *WitnessReport) GetClosedLagNanoseconds() int64 {
+	if x != nil {
+		return x.ClosedLagNanoseconds
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetIsOverQuota() bool {
+	if x != nil {
+		return x.IsOverQuota
+	}
+	return false
+}
+
+func (x *WitnessReport) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *WitnessReport) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+// KeysRequest is placement.keysRequest.
+type KeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	IsByLoad      bool                   `protobuf:"varint,2,opt,name=is_by_load,json=isByLoad,proto3" json:"is_by_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysRequest) Reset() {
+	*x = KeysRequest{}
+	mi := &file_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysRequest) ProtoMessage() {}
+
+func (x *KeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
+func (*KeysRequest) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeysRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *KeysRequest) GetIsByLoad() bool {
+	if x != nil {
+		return x.IsByLoad
+	}
+	return false
+}
+
+// WeightedKeys is placement.weightedKeys.
+type WeightedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*WeightedKeys_Key    `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightedKeys) Reset() {
+	*x = WeightedKeys{}
+	mi := &file_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightedKeys) ProtoMessage() {}
+
+func (x *WeightedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightedKeys.ProtoReflect.Descriptor instead.
+func (*WeightedKeys) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WeightedKeys) GetKeys() []*WeightedKeys_Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type WeightedKeys_Key struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoutingKey    []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Weight        int64                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightedKeys_Key) Reset() {
+	*x = WeightedKeys_Key{}
+	mi := &file_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightedKeys_Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightedKeys_Key) ProtoMessage() {}
+
+func (x *WeightedKeys_Key) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightedKeys_Key.ProtoReflect.Descriptor instead.
+func (*WeightedKeys_Key) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *WeightedKeys_Key) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
+}
+
+func (x *WeightedKeys_Key) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
@@ -102,7 +690,68 @@ const file_placement_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\x12)\n" +
-	"\x10required_version\x18\x04 \x01(\rR\x0frequiredVersionB*Z(regionsql/internal/placement/placementpbb\x06proto3"
+	"\x10required_version\x18\x04 \x01(\rR\x0frequiredVersion\"\x89\x01\n" +
+	"\rReportRequest\x12.\n" +
+	"\x13is_from_coordinator\x18\x01 \x01(\bR\x11isFromCoordinator\x12'\n" +
+	"\x0fcounts_outcomes\x18\x02 \x01(\bR\x0ecountsOutcomes\x12\x1f\n" +
+	"\vomits_sizes\x18\x03 \x01(\bR\n" +
+	"omitsSizes\"\xcf\x02\n" +
+	"\n" +
+	"NodeReport\x12-\n" +
+	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12)\n" +
+	"\x10busy_nanoseconds\x18\x02 \x01(\x03R\x0fbusyNanoseconds\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
+	"totalBytes\x12%\n" +
+	"\x0fis_low_on_space\x18\x05 \x01(\bR\fisLowOnSpace\x12>\n" +
+	"\breplicas\x18\x06 \x03(\v2\".regionsql.placement.ReplicaReportR\breplicas\x12@\n" +
+	"\twitnesses\x18\a \x03(\v2\".regionsql.placement.WitnessReportR\twitnesses\"\xd6\x04\n" +
+	"\rReplicaReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\rR\x06leader\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\rR\x06voters\x12#\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1d\n" +
+	"\n" +
+	"has_closed\x18\x06 \x01(\bR\thasClosed\x124\n" +
+	"\x16closed_lag_nanoseconds\x18\a \x01(\x12R\x14closedLagNanoseconds\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x03R\x0eunflushedBytes\x12!\n" +
+	"\fis_rewriting\x18\n" +
+	" \x01(\bR\visRewriting\x12#\n" +
+	"\rrequest_count\x18\v \x01(\x04R\frequestCount\x12#\n" +
+	"\rpending_count\x18\f \x01(\x03R\fpendingCount\x12\x1d\n" +
+	"\n" +
+	"lock_count\x18\r \x01(\x03R\tlockCount\x12!\n" +
+	"\fis_retirable\x18\x0e \x01(\bR\visRetirable\x12#\n" +
+	"\rdurable_index\x18\x0f \x01(\x04R\fdurableIndex\x12*\n" +
+	"\x11is_store_exported\x18\x10 \x01(\bR\x0fisStoreExported\x12)\n" +
+	"\x10tolerated_losses\x18\x11 \x01(\x03R\x0ftoleratedLosses\"\xb4\x02\n" +
+	"\rWitnessReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\x03R\x06closed\x12#\n" +
+	"\ris_contiguous\x18\x05 \x01(\bR\fisContiguous\x124\n" +
+	"\x16closed_lag_nanoseconds\x18\x06 \x01(\x12R\x14closedLagNanoseconds\x12\"\n" +
+	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12\x17\n" +
+	"\ais_full\x18\b \x01(\bR\x06isFull\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"A\n" +
+	"\vKeysRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
+	"\n" +
+	"is_by_load\x18\x02 \x01(\bR\bisByLoad\"\x89\x01\n" +
+	"\fWeightedKeys\x129\n" +
+	"\x04keys\x18\x01 \x03(\v2%.regionsql.placement.WeightedKeys.KeyR\x04keys\x1a>\n" +
+	"\x03Key\x12\x1f\n" +
+	"\vrouting_key\x18\x01 \x01(\fR\n" +
+	"routingKey\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x03R\x06weightB*Z(regionsql/internal/placement/placementpbb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once
@@ -116,16 +765,26 @@ func file_placement_proto_rawDescGZIP() []byte {
 	return file_placement_proto_rawDescData
 }
 
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_placement_proto_goTypes = []any{
-	(*VersionReport)(nil), // 0: regionsql.placement.VersionReport
+	(*VersionReport)(nil),    // 0: regionsql.placement.VersionReport
+	(*ReportRequest)(nil),    // 1: regionsql.placement.ReportRequest
+	(*NodeReport)(nil),       // 2: regionsql.placement.NodeReport
+	(*ReplicaReport)(nil),    // 3: regionsql.placement.ReplicaReport
+	(*WitnessReport)(nil),    // 4: regionsql.placement.WitnessReport
+	(*KeysRequest)(nil),      // 5: regionsql.placement.KeysRequest
+	(*WeightedKeys)(nil),     // 6: regionsql.placement.WeightedKeys
+	(*WeightedKeys_Key)(nil), // 7: regionsql.placement.WeightedKeys.Key
 }
 var file_placement_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: regionsql.placement.NodeReport.replicas:type_name -> regionsql.placement.ReplicaReport
+	4, // 1: regionsql.placement.NodeReport.witnesses:type_name -> regionsql.placement.WitnessReport
+	7, // 2: regionsql.placement.WeightedKeys.keys:type_name -> regionsql.placement.WeightedKeys.Key
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -139,7 +798,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
