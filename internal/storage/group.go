@@ -21,8 +21,8 @@ type GroupStore struct {
 	view
 	// writeSequence increases before and after each write, so it is odd while one is in progress.
 	writeSequence atomic.Uint64
-	// indexes maps an indexPrefix to its *cachedIndex, from the first read on.
-	indexes sync.Map
+	// indexes has each index from its first read on.
+	indexes kv.IndexMap[cachedIndex]
 	// snapshotCount counts the open snapshots. It grows only under snapshotToken, which an import holds while it commits.
 	snapshotCount atomic.Int32
 	snapshotToken chan struct{}
@@ -32,12 +32,10 @@ type GroupStore struct {
 }
 
 func (g *GroupStore) findIndex(key []byte) *cachedIndex {
-	if len(key) >= kv.IndexPrefixLength {
-		if index, found := g.indexes.Load(indexPrefix(key)); found {
-			return index.(*cachedIndex)
-		}
+	if len(key) < kv.IndexPrefixLength {
+		return nil
 	}
-	return nil
+	return g.indexes.Find(key)
 }
 
 // getOrCreateIndex returns nil if key is too short to lie in an index.
@@ -46,12 +44,11 @@ func (g *GroupStore) getOrCreateIndex(key []byte) *cachedIndex {
 		return index
 	}
 	created := &cachedIndex{store: g, prefix: indexPrefix(key), directory: newPageDirectory(g.engine.pool)}
-	index, _ := g.indexes.LoadOrStore(created.prefix, created)
-	return index.(*cachedIndex)
+	return g.indexes.Add(key, created)
 }
 
 func (g *GroupStore) listIndexes(yield func(*cachedIndex) bool) {
-	g.indexes.Range(func(_, index any) bool { return yield(index.(*cachedIndex)) })
+	g.indexes.All(func(_ [kv.IndexPrefixLength]byte, index *cachedIndex) bool { return yield(index) })
 }
 
 // Get implements Reader, through the page cache.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sort"
 	"sync/atomic"
+	"unsafe"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/prefetch"
@@ -67,7 +68,10 @@ func (p *page) markReferenced() {
 }
 
 // prefetchSlots loads what a search reads. The layout shares its cache line with the start of data.
-func (p *page) prefetchSlots() { prefetch.Slice(p.data[:prefetchedSlotBytes]) }
+// Slicing data would wait for that line, to check that p is not nil.
+func (p *page) prefetchSlots() {
+	prefetch.Bytes(unsafe.Pointer(p), unsafe.Offsetof(p.data)+prefetchedSlotBytes)
+}
 
 // prefetchRow loads the entry that a search for key reads first. key is at or above the start.
 func (p *page) prefetchRow(key []byte) {

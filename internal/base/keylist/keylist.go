@@ -8,6 +8,8 @@ package keylist
 import (
 	"bytes"
 	"slices"
+
+	"regionsql/internal/base/prefetch"
 )
 
 // Position is a key, or with IsBefore the point just below it.
@@ -87,9 +89,16 @@ func (l *List[T]) countThrough(n *node[T], target Position) int {
 func (l *List[T]) findLeaf(target Position) *node[T] {
 	n := l.root
 	for n != nil && !n.isLeaf() {
-		n = n.children[l.countThrough(n, target)]
+		n = n.getChild(l.countThrough(n, target))
 	}
 	return n
+}
+
+// getChild prefetches the child, whose header, heads and values would otherwise be three cache misses in a row.
+func (n *node[T]) getChild(index int) *node[T] {
+	child := n.children[index]
+	prefetch.Object(child)
+	return child
 }
 
 // Find returns the value of key.
@@ -172,7 +181,7 @@ func (l *List[T]) insertBelow(n *node[T], key []byte, value T) *node[T] {
 		n.keys.insert(index, key)
 		return l.maybeSplit(n)
 	}
-	upper := l.insertBelow(n.children[index], key, value)
+	upper := l.insertBelow(n.getChild(index), key, value)
 	if upper == nil {
 		return nil
 	}
@@ -229,7 +238,7 @@ func (l *List[T]) removeBelow(n *node[T], key []byte) (removed T, isEmpty bool) 
 	if n.isLeaf() {
 		return n.removeValue(count - 1)
 	}
-	removed, isEmpty = l.removeBelow(n.children[count], key)
+	removed, isEmpty = l.removeBelow(n.getChild(count), key)
 	if !isEmpty || len(n.children) == 1 {
 		return removed, isEmpty
 	}

@@ -24,7 +24,7 @@ const prefetchedRowCount = 16
 // prefetchedObjectBytes covers an object in the slab, and the small ones that were allocated with it.
 const prefetchedObjectBytes = 256
 
-type indexPrefix [kv.IndexPrefixLength]byte
+type indexPrefix = [kv.IndexPrefixLength]byte
 
 // index holds the histories of the keys with one indexPrefix.
 type index struct {
@@ -81,16 +81,14 @@ func visitBlock(block []*history, reverse bool, yield func(*history) bool) bool 
 func (h *history) prefetch() { prefetch.Bytes(unsafe.Pointer(h), prefetchedObjectBytes) }
 
 func (t *Table) getOrCreateIndex(prefix indexPrefix) *index {
-	found := t.indexes[prefix]
-	if found == nil {
-		found = new(index)
-		t.indexes[prefix] = found
+	if found := t.indexes.Find(prefix[:]); found != nil {
+		return found
 	}
-	return found
+	return t.indexes.Add(prefix[:], new(index))
 }
 
 func (t *Table) findHistory(key []byte) *history {
-	if found := t.indexes[indexPrefix(key)]; found != nil {
+	if found := t.indexes.Find(key); found != nil {
 		return found.histories.find(key)
 	}
 	return nil
@@ -117,19 +115,33 @@ func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
 		return
 	}
 	writes = writes[position:min(position+prefetchedRowCount, len(writes))]
-	var parents [prefetchedRowCount]*index
-	var hashes [prefetchedRowCount]uint64
+	var keys [prefetchedRowCount][]byte
 	prefetch.Slice(writes)
 	for i := range writes {
-		prefetch.Slice(writes[i].Key)
+		keys[i] = writes[i].Key
+		prefetch.Slice(keys[i])
 	}
-	for i := range writes {
-		parents[i], hashes[i] = t.indexes[indexPrefix(writes[i].Key)], hashKey(writes[i].Key)
+	t.prefetchKeys(keys[:len(writes)])
+}
+
+// PrefetchBeforeGet is prefetchHistories for the keys of a read.
+func (t *Table) PrefetchBeforeGet(keys [][]byte, position int) {
+	if position%prefetchedRowCount == 0 && len(keys) > position+1 {
+		t.prefetchKeys(keys[position:min(position+prefetchedRowCount, len(keys))])
+	}
+}
+
+// prefetchKeys loads the histories of at most prefetchedRowCount keys.
+func (t *Table) prefetchKeys(keys [][]byte) {
+	var parents [prefetchedRowCount]*index
+	var hashes [prefetchedRowCount]uint64
+	for i, key := range keys {
+		parents[i], hashes[i] = t.indexes.Find(key), hashKey(key)
 		if parents[i] != nil {
 			parents[i].histories.prefetchSlot(hashes[i])
 		}
 	}
-	for i, parent := range parents[:len(writes)] {
+	for i, parent := range parents[:len(keys)] {
 		if parent != nil {
 			parent.histories.prefetchHistory(hashes[i])
 		}
@@ -178,7 +190,7 @@ func (t *Table) listHistories(span kv.Span, reverse bool) iter.Seq[*history] {
 				yield(row)
 			}
 		case bytes.HasPrefix(span.End, span.Start[:kv.IndexPrefixLength]):
-			t.indexes[indexPrefix(span.Start)].scan(span, reverse, yield)
+			t.indexes.Find(span.Start).scan(span, reverse, yield)
 		default:
 			t.scanIndexes(span, reverse, yield)
 		}
@@ -186,13 +198,13 @@ func (t *Table) listHistories(span kv.Span, reverse bool) iter.Seq[*history] {
 }
 
 func (t *Table) scanIndexes(span kv.Span, reverse bool, yield func(*history) bool) {
-	prefixes := slices.SortedFunc(maps.Keys(t.indexes), func(a, b indexPrefix) int { return bytes.Compare(a[:], b[:]) })
+	prefixes := slices.SortedFunc(maps.Keys(maps.Collect(t.indexes.All)), func(a, b indexPrefix) int { return bytes.Compare(a[:], b[:]) })
 	if reverse {
 		slices.Reverse(prefixes)
 	}
 	for _, prefix := range prefixes {
 		_, shared, _ := span.Cut(kv.PrefixSpan(prefix[:]))
-		if !shared.IsEmpty() && !t.indexes[prefix].scan(shared, reverse, yield) {
+		if !shared.IsEmpty() && !t.indexes.Find(prefix[:]).scan(shared, reverse, yield) {
 			return
 		}
 	}

@@ -33,7 +33,7 @@ type Table struct {
 
 	// slab holds the histories and all that they own. No method returns memory of it.
 	slab    arena.Slab
-	indexes map[indexPrefix]*index
+	indexes kv.IndexMap[index]
 	intents intentSet
 	// overlays is sorted by timestamp.
 	overlays []*overlay
@@ -67,7 +67,7 @@ func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
 func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
 	t.slab, t.intents = arena.Slab{}, intentSet{}
-	t.indexes, t.overlays, t.pendingRuns = map[indexPrefix]*index{}, nil, nil
+	t.indexes, t.overlays, t.pendingRuns = kv.IndexMap[index]{}, nil, nil
 	t.buckets, t.byteCount = map[int64]*bucket{}, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
 	t.publishedOverlays.Store(nil)
@@ -85,7 +85,7 @@ func (t *Table) ByteCount() int { return t.byteCount }
 
 // GetThreshold returns the lowest timestamp above which all changes of key's index are in memory.
 func (t *Table) GetThreshold(key []byte) hlc.Timestamp {
-	if found := t.indexes[indexPrefix(key)]; found != nil {
+	if found := t.indexes.Find(key); found != nil {
 		return max(t.restoredAt, found.threshold)
 	}
 	return t.restoredAt

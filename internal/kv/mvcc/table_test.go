@@ -140,7 +140,7 @@ func TestTableMatchesModel(t *testing.T) {
 		if err := table.Flush(now+bucketWidth, nil); err != nil {
 			t.Fatal(err)
 		}
-		historyCount, objectCount := table.indexes[indexPrefix(testPrefix)].histories.count, table.slab.CountObjects()
+		historyCount, objectCount := table.indexes.Find(testPrefix).histories.count, table.slab.CountObjects()
 		if historyCount != 0 || objectCount != 0 || table.ByteCount() != 0 {
 			t.Fatalf("%d histories, %d objects and %d bytes remain", historyCount, objectCount, table.ByteCount())
 		}
