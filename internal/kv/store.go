@@ -212,6 +212,8 @@ type Txn interface {
 	// GetSchemaVersion is a cached read of SchemaVersionKey, own writes included; 0 if absent.
 	// Call it after each BeginStatement: a restart may change the result.
 	GetSchemaVersion(ctx context.Context) (int64, error)
+	// IsLatestSchemaVersion reports, without a wait, whether a new transaction would get version. It may miss that.
+	IsLatestSchemaVersion(version int64) bool
 	// GetClusterVersion returns the active version, as far as this node knows. It never decreases.
 	GetClusterVersion() clusterversion.Version
 	// Get reads keys, in any order and of any homes, into rows, with one parallel request per

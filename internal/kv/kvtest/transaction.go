@@ -225,6 +225,8 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 	return context.Cause(ctx)
 }
 
+func (*transaction) IsLatestSchemaVersion(int64) bool { return false }
+
 func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 	var rows [1]kv.Row
 	err := t.readKeys(ctx, [][]byte{kv.SchemaVersionKey},

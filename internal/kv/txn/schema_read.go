@@ -73,6 +73,8 @@ type schemaVersion struct {
 	read       [1]protocol.Read
 	value      int64
 	lastChange hlc.Timestamp
+	// validThrough is a timestamp through which this node has found the value unchanged. It is usually in the future.
+	validThrough hlc.Timestamp
 }
 
 // GetSchemaVersion implements kv.Txn.
@@ -100,7 +102,7 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp,
 		}
 		t.session.schema.value, _ = rows[0].GetInt(1)
-		t.session.schema.lastChange = t.reads.newestGlobalChange
+		t.session.schema.lastChange, t.session.schema.validThrough = t.reads.newestGlobalChange, 0
 	}
 	t.reads.hasSchema, t.statement.readsSchema = true, true
 	if t.awaitsClockConfirmation() { // The statement may read nothing but the schema.
@@ -119,8 +121,26 @@ func (t *transaction) isCachedSchemaCurrent() bool {
 	if readAt == 0 || readAt > t.snapshot.timestamp || t.retry.history.schemaConflictCount >= globalConflictsBeforeLocking {
 		return false
 	}
-	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot.timestamp)
-	return validThrough == t.snapshot.timestamp
+	return t.session.isSchemaValidAt(t.snapshot.timestamp)
+}
+
+// isSchemaValidAt reports whether the cached version is unchanged at timestamp, which is at or above its read.
+func (s *session) isSchemaValidAt(timestamp hlc.Timestamp) bool {
+	if g := s.gateway; timestamp > s.schema.validThrough {
+		// A limit at the closed timestamp needs no read lease, and so delays no writer.
+		s.schema.validThrough, _ = g.host.ValidateGlobalReads(s.schema.read[:], max(timestamp, g.router.GetGlobalClosed()))
+	}
+	return timestamp <= s.schema.validThrough
+}
+
+// IsLatestSchemaVersion implements kv.Txn.
+func (t *transaction) IsLatestSchemaVersion(version int64) bool {
+	clock, cached := t.gateway.host.Clock, &t.session.schema
+	now, readAt := clock.Now(), cached.read[0].Timestamp
+	if readAt == 0 || readAt > now || cached.value != version || clock.Check() != nil {
+		return false
+	}
+	return t.gateway.isClockConfirmed(now) && t.session.isSchemaValidAt(now)
 }
 
 // GetClusterVersion implements kv.Txn.

@@ -126,6 +126,9 @@ type accessOverlay struct {
 // applyAccessChanges returns snapshot, the schema of the open transaction, with the roles and privileges
 // that are in force now. As in PostgreSQL, a REVOKE therefore applies from the next statement on.
 func (s *Schema) applyAccessChanges(snapshot *schema.Catalog, staleness time.Duration) (*schema.Catalog, error) {
+	if s.txn.execution.Txn.IsLatestSchemaVersion(s.baseCatalog.Version) {
+		return snapshot, nil
+	}
 	latest, err := s.ReadLatestCatalog(staleness)
 	if err != nil || latest.Version == s.baseCatalog.Version {
 		return snapshot, err
