@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/bits"
 	"net"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql"
 	"regionsql/internal/transport/socket"
 )
@@ -51,16 +53,20 @@ type connection struct {
 	server *Server
 	socket net.Conn
 	// stream is socket, for reading and writing.
-	stream  *socket.BatchedConn
-	session *sql.Session
+	stream  *socket.BatchedConn `prefetch:"follow"`
+	session *sql.Session        `prefetch:"follow"`
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 	binding    sql.Binding
+	// requestCount schedules the updates of workingSet.
+	requestCount uint64
+	workingSet   prefetch.WorkingSet
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
 	c := &connection{server: server, socket: accepted, stream: socket.NewBatchedConn(socket.Wrap(accepted))}
 	c.output, c.reader.input = c.stream, bufio.NewReaderSize(c.stream, readBufferBytes)
+	c.reader.inputMemory, _ = c.reader.input.Peek(0)
 	return c
 }
 
@@ -161,6 +167,7 @@ func (c *connection) sendReady() error {
 	status := c.session.FinishRequest()
 	// An open transaction may hold locks, and waits in the queue once per statement.
 	eventloop.SetExpedited(status != idleStatus)
+	c.maybeCollectWorkingSet()
 	listener := c.session.GetIdleListener()
 	if listener != nil {
 		if err := c.writeNotifications(listener, nil); err != nil {
@@ -175,6 +182,16 @@ func (c *connection) sendReady() error {
 		return err
 	}
 	return c.serveNotifications(listener)
+}
+
+// maybeCollectWorkingSet follows each request. The buffers of a session grow during its first requests, and rarely later.
+func (c *connection) maybeCollectWorkingSet() {
+	const firstRequestCount, maxIntervalRequestCount = 32, 4096
+	c.requestCount++
+	if c.requestCount >= firstRequestCount && (bits.OnesCount64(c.requestCount) == 1 || c.requestCount%maxIntervalRequestCount == 0) {
+		c.workingSet.Collect(c)
+		eventloop.SetWorkingSet(&c.workingSet)
+	}
 }
 
 // flushIdle also releases the large buffers.

@@ -28,7 +28,9 @@ func newProtocolError(format string, arguments ...any) error {
 
 // messageReader frames the client's messages. A body is valid until the next call.
 type messageReader struct {
-	input *bufio.Reader
+	input *bufio.Reader `prefetch:"follow"`
+	// inputMemory is the buffer of input, which is only prefetched.
+	inputMemory []byte `prefetch:"follow"`
 	// overflow holds a body that is larger than input's buffer.
 	overflow bytes.Buffer
 	// err is the first error. The framing is lost after it.

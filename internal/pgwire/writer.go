@@ -20,7 +20,7 @@ import (
 // messages that every statement sends are encoded here, without allocation; the rest by pgproto3.
 type messageWriter struct {
 	output       io.Writer
-	buffer       []byte
+	buffer       []byte `prefetch:"follow"`
 	flushedBytes int64
 	// err is the first failure. Nothing is sent after it.
 	err error

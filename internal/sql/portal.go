@@ -16,7 +16,7 @@ import (
 type Binding struct {
 	Portal, Statement []byte
 	// Parameters holds nil for NULL.
-	Parameters                      [][]byte
+	Parameters                      [][]byte `prefetch:"follow"`
 	ParameterFormats, ResultFormats Formats
 }
 
@@ -24,7 +24,7 @@ type Binding struct {
 type portal struct {
 	// prepared is nil in the unnamed portal while that does not exist.
 	prepared   *prepared
-	parameters []types.Value
+	parameters []types.Value `prefetch:"follow"`
 	formats    Formats
 	// hasRun is set from the first Execute on. Any rows that remain are then in result.
 	hasRun bool

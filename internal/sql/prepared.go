@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -11,6 +12,7 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/parse"
@@ -31,6 +33,8 @@ const (
 
 // prepared is a statement in one session.
 type prepared struct {
+	// name is the key in Session.statements.
+	name string
 	// text is as the client wrote it, and prefix is the part of the query string before it.
 	text, prefix string
 	// statement is nil for an empty query. If literals is not nil, it has a parameter for each.
@@ -229,7 +233,7 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 		return err
 	}
 	s.replay.recordStatementChange(name, nil)
-	s.statements[name] = p
+	p.name, s.statements[name] = name, p
 	s.preparedBytes += p.byteCount
 	return nil
 }
@@ -289,8 +293,30 @@ func (p *prepared) checkResultType() error {
 // ErrResultTypeChanged makes drivers prepare the statement again.
 var ErrResultTypeChanged = pgerror.New(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
 
+// recentStatements caches entries of Session.statements by the hash of their names. It lies within the Session, so a hit
+// avoids the five dependent cache misses of the map.
+type recentStatements [32]recentStatement
+
+type recentStatement struct {
+	name     string
+	prepared *prepared
+}
+
+var statementNameSeed = maphash.MakeSeed()
+
+func (r *recentStatements) findSlot(name string) *recentStatement {
+	slot := &r[maphash.String(statementNameSeed, name)%uint64(len(r))]
+	prefetch.Object(slot.prepared)
+	return slot
+}
+
 func (s *Session) findPrepared(name string) (*prepared, error) {
+	slot := s.recent.findSlot(name)
+	if slot.prepared != nil && slot.name == name {
+		return slot.prepared, nil
+	}
 	if p := s.statements[name]; p != nil {
+		slot.name, slot.prepared = p.name, p
 		return p, nil
 	}
 	return nil, pgerror.New(pgerrcode.InvalidSQLStatementName, `prepared statement "%s" does not exist`, name)
@@ -323,5 +349,6 @@ func (s *Session) CloseStatement(name string) {
 		s.replay.recordStatementChange(name, p)
 		s.preparedBytes -= p.byteCount
 		delete(s.statements, name)
+		*s.recent.findSlot(name) = recentStatement{}
 	}
 }

@@ -24,7 +24,7 @@ type replayLog struct {
 	// isBroken is set once the transaction can no longer be replayed.
 	isBroken bool
 
-	steps      []step
+	steps      []step `prefetch:"follow"`
 	parameters []types.Value
 	byteCount  int
 	meter      memory.Meter

@@ -37,12 +37,12 @@ type Session struct {
 	activity
 	engine   *Engine
 	client   Client
-	executor *executor.Executor
+	executor *executor.Executor `prefetch:"follow"`
 	// txn, settings and execution are those of executor.
 	txn       *sqltxn.Transaction
 	settings  *settings.State
 	execution *exec.Context
-	sender    *forward.Sender
+	sender    *forward.Sender `prefetch:"follow"`
 	locks     sessionLocks
 	login     loginCheck
 	replay    replayLog
@@ -54,6 +54,7 @@ type Session struct {
 	hasStartTime bool
 
 	statements    map[string]*prepared
+	recent        recentStatements
 	preparedBytes int
 	portals       portalSet
 

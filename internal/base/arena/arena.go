@@ -16,7 +16,7 @@ const (
 // value is empty, and a nil *Arena allocates from the heap.
 type Arena[T any] struct {
 	// chunk is in use up to its length. Earlier chunks are left to the garbage collector.
-	chunk []T
+	chunk []T `prefetch:"follow"`
 }
 
 // Make returns an empty slice with exactly the given capacity, whose elements are unspecified.

@@ -10,6 +10,7 @@ import (
 // On this platform newPoller fails, so there are no tasks and the methods below are never called.
 
 func getGoroutine() uintptr { return 0 }
+func getStackEnd() uintptr  { return 0 }
 
 type eventBuffer struct{ count int }
 

@@ -39,6 +39,7 @@ type task struct {
 	isDetached    bool // the current step occupies no worker
 	stepStartedAt time.Duration
 	isExpedited   bool
+	taskMemory
 
 	// These are guarded by the mutex of loop.
 	queuedAt   time.Duration
@@ -101,11 +102,13 @@ func (t *task) park(deadline time.Duration) {
 		t.loop.addTimer(t, deadline)
 		defer t.loop.removeTimer(t)
 	}
+	t.stackEnd = getStackEnd()
 	t.yield(yieldToPark)
 }
 
 func (t *task) runStep() {
 	t.isDetached = false
+	t.prefetchMemory()
 	t.finishStep(t.resume())
 }
 

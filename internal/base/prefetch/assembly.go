@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func prefetchBytes(address unsafe.Pointer, byteCount uintptr)
+
+// ForWrite prefetches byteCount bytes from address on, and takes their cache lines from other processors.
+func ForWrite(address, byteCount uintptr)

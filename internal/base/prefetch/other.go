@@ -5,3 +5,6 @@ package prefetch
 import "unsafe"
 
 func prefetchBytes(unsafe.Pointer, uintptr) {}
+
+// ForWrite does nothing on this platform.
+func ForWrite(_, _ uintptr) {}

@@ -35,7 +35,7 @@ func (noTransaction) SetPartitioned(bool) {}
 type Session struct {
 	router      *Router
 	transaction Transaction
-	responded   *eventloop.Signal
+	responded   *eventloop.Signal `prefetch:"follow"`
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline

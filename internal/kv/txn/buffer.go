@@ -43,7 +43,7 @@ func (w *bufferedWrite) apply(stored kv.Row) kv.Row {
 
 // writeBuffer is the log of a transaction's writes. Savepoints and statements are positions in it.
 type writeBuffer struct {
-	entries []bufferedWrite
+	entries []bufferedWrite `prefetch:"follow"`
 	// latest holds the index of each key's last entry.
 	latest btree.Map[string, int]
 	// spilled, once set, replaces the fields above.

@@ -11,14 +11,14 @@ import (
 // readSet is what a transaction relies on. A move of the snapshot checks it, and the commit validates it (S7 to S9).
 type readSet struct {
 	// spans are the reads of exact values, in the order of their statements.
-	spans []protocol.Read
+	spans []protocol.Read `prefetch:"follow"`
 	// conditions and rejections are the reads of escrow updates (conditions.go, rejected_guard.go).
 	conditions []conditionRead
 	rejections []rejection
 	// assumedKeys were reported absent without a read (assumption.go).
 	assumedKeys [][]byte
 	// statements divides spans and conditions by statement.
-	statements []statementExtent
+	statements []statementExtent `prefetch:"follow"`
 	// deltaIndexes are the indexes in which the transaction has buffered a delta.
 	deltaIndexes []kv.IndexID
 	// hasSchema is set while spans has the read of kv.SchemaVersionKey.

@@ -50,7 +50,7 @@ type snapshot struct {
 	// uncertaintyLimit bounds the timestamps of the commits acknowledged before the first fresh read.
 	// It is zero exactly while isStale.
 	uncertaintyLimit   hlc.Timestamp
-	observedTimestamps []observedTimestamp
+	observedTimestamps []observedTimestamp `prefetch:"follow"`
 	// refreshTarget, if it is above timestamp, is where refreshSnapshot has deferred a move to.
 	refreshTarget hlc.Timestamp
 	// newerSchemaTimestamp, if it is above timestamp, is where that move would have found another schema.

@@ -21,7 +21,7 @@ type Context struct {
 	// SettingsVersion changes whenever a setting does.
 	SettingsVersion uint64
 	// Ctx is cancelled with the statement.
-	Ctx           context.Context
+	Ctx           context.Context `prefetch:"follow"`
 	StatementTime time.Time
 	Session       Session
 	// Catalog is the statement's schema snapshot, for functions that higher packages register.

@@ -52,7 +52,7 @@ type Context struct {
 	// MemoryLimit bounds the bytes that one statement buffers. Zero is DefaultMemoryLimit.
 	MemoryLimit int64
 	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.
-	TemporaryFiles  *TemporaryFiles
+	TemporaryFiles  *TemporaryFiles `prefetch:"follow"`
 	ConstraintModes ConstraintModes
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey

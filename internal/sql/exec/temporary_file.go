@@ -25,7 +25,7 @@ type TemporaryFiles struct {
 
 // NewTemporaryFiles returns an empty set whose files come from create.
 func NewTemporaryFiles(create func() (TemporaryFile, error)) *TemporaryFiles {
-	return &TemporaryFiles{create, map[TemporaryFile]*State{}}
+	return &TemporaryFiles{create: create}
 }
 
 func (f *TemporaryFiles) createFile(s *State) (TemporaryFile, error) {
@@ -36,6 +36,9 @@ func (f *TemporaryFiles) createFile(s *State) (TemporaryFile, error) {
 	file, err := f.create()
 	if err != nil {
 		return nil, convertFileError(err)
+	}
+	if f.owners == nil { // Every statement checks the length, which a nil map has without a cache miss.
+		f.owners = map[TemporaryFile]*State{}
 	}
 	f.owners[file] = s.root
 	return file, nil

@@ -67,7 +67,7 @@ type Executor struct {
 	// Context is passed to every plan, and is updated in place. The owner sets its Ctx and its times.
 	Context  exec.Context
 	Settings settings.State
-	Txn      *sqltxn.Transaction
+	Txn      *sqltxn.Transaction `prefetch:"follow"`
 	// OriginRegion, unless empty, is the region of the gateway on whose behalf another node runs the statements.
 	OriginRegion string
 	Call         Call

@@ -15,9 +15,9 @@ import (
 // UsedObjects records the parts of the schema that a transaction has used. The zero value is empty.
 type UsedObjects struct {
 	// oids is sorted.
-	oids []OID
+	oids []OID `prefetch:"follow"`
 	// searchedNames holds the entries of every search path.
-	searchedNames []string
+	searchedNames []string `prefetch:"follow"`
 	// regionParities marks the rows of getRegionKey for the generations that the transaction has run in.
 	regionParities [2]bool
 	includesAll    bool

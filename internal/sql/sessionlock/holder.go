@@ -73,7 +73,7 @@ type Holder struct {
 	// Only the session's goroutine writes transactional and granted, so it reads them without the mutex.
 	mutex sync.Mutex
 	// transactional lists the locks of the open transaction in the order of their acquisition.
-	transactional []Lock
+	transactional []Lock `prefetch:"follow"`
 	// candidate is the table lock that is about to join transactional unless a grant conflicts with it.
 	candidate Lock
 	// granted maps each lock that has a grant to the number of its session-level acquisitions. A lock

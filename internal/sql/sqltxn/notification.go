@@ -16,7 +16,7 @@ const maxChannelCount = 100_000
 // Notifications holds the NOTIFY, LISTEN and UNLISTEN commands of a transaction, which take effect at its commit.
 type Notifications struct {
 	// Listener is nil without a client.
-	Listener *notify.Listener
+	Listener *notify.Listener `prefetch:"follow"`
 
 	txn           *Transaction
 	notifications []notify.Notification

@@ -49,7 +49,7 @@ type Client interface {
 type Transaction struct {
 	// ProcessID names the client's session in the transaction's locks.
 	ProcessID     int32
-	Locks         LockHolder
+	Locks         LockHolder `prefetch:"follow"`
 	Schema        Schema
 	Sequences     Sequences
 	Notifications Notifications
@@ -59,7 +59,7 @@ type Transaction struct {
 
 	node     *Node
 	client   Client
-	store    kv.Session
+	store    kv.Session `prefetch:"follow"`
 	settings *settings.State
 	// execution has the kv.Txn, and the context of the running request.
 	execution *exec.Context

@@ -14,7 +14,7 @@ const maxDeferredBytes = 4 << 10
 // connections with its code in the processor's caches, and wakes each receiving thread once
 // (journal/design/tail-latency.md). The error of a deferred write is returned by the following calls.
 type BatchedConn struct {
-	Conn
+	Conn `prefetch:"follow"`
 	// deferredCall is startDeferredWrite, bound once to save an allocation per write.
 	deferredCall func()
 	// isDeferred is set while mutex is held on behalf of data. Whoever clears it writes data and releases mutex.

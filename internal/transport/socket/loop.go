@@ -17,9 +17,9 @@ import (
 
 // loopConn is a TCP connection that an event loop polls. Tasks and goroutines may both use it.
 type loopConn struct {
-	file                        *os.File
-	raw                         syscall.RawConn
-	watch                       *eventloop.Watch
+	file                        *os.File         `prefetch:"follow"`
+	raw                         syscall.RawConn  `prefetch:"follow"`
+	watch                       *eventloop.Watch `prefetch:"follow"`
 	localAddress, remoteAddress net.Addr
 	isClosed                    atomic.Bool
 	// The deadlines are nil if there is none.

@@ -1,0 +1,86 @@
+package prefetch
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"unsafe"
+)
+
+const (
+	lineBytes = 64
+	// maxSliceBytes is the part of a slice's capacity that a WorkingSet includes.
+	maxSliceBytes = 256
+)
+
+// WorkingSet lists the memory that one goroutine touches whenever it runs, such as the state of a connection. Loading
+// all of it at once replaces a chain of dependent cache misses (journal/design/gateway-cpu.md). It keeps no object
+// alive, and an outdated address costs only time. The zero value is empty.
+type WorkingSet struct{ ranges []addressRange }
+
+type addressRange struct{ start, end uintptr }
+
+// Prefetch loads the set for writing. s may be nil.
+func (s *WorkingSet) Prefetch() {
+	if s == nil {
+		return
+	}
+	Slice(s.ranges)
+	for _, addresses := range s.ranges {
+		ForWrite(addresses.start, addresses.end-addresses.start)
+	}
+}
+
+// Collect replaces the set with the objects that roots, which are pointers or slices, refer to. It adds, to any depth,
+// those that a field with the tag `prefetch:"follow"` refers to. It reads no other field, so only those must be safe
+// to read. Such fields must form no cycle.
+func (s *WorkingSet) Collect(roots ...any) {
+	s.ranges = s.ranges[:0]
+	for _, root := range roots {
+		s.addReferent(reflect.ValueOf(root))
+	}
+	slices.SortFunc(s.ranges, func(a, b addressRange) int { return cmp.Compare(a.start, b.start) })
+	merged := s.ranges[:0]
+	for _, next := range s.ranges {
+		if last := len(merged) - 1; last >= 0 && next.start <= merged[last].end {
+			merged[last].end = max(merged[last].end, next.end)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	s.ranges = merged
+}
+
+func (s *WorkingSet) addReferent(reference reflect.Value) {
+	switch {
+	case !reference.IsValid() || reference.IsNil():
+	case reference.Kind() == reflect.Interface:
+		if kind := reference.Elem().Kind(); kind == reflect.Pointer {
+			s.addReferent(reference.Elem())
+		}
+	case reference.Kind() == reflect.Slice:
+		s.addRange(reference.UnsafePointer(), min(uintptr(reference.Cap())*reference.Type().Elem().Size(), maxSliceBytes))
+	default:
+		s.addRange(reference.UnsafePointer(), reference.Type().Elem().Size())
+		s.addFields(reference.Elem())
+	}
+}
+
+func (s *WorkingSet) addFields(object reflect.Value) {
+	if object.Kind() != reflect.Struct {
+		return
+	}
+	for field, value := range object.Fields() {
+		if field.Tag.Get("prefetch") == "follow" {
+			s.addReferent(value)
+		} else {
+			s.addFields(value)
+		}
+	}
+}
+
+func (s *WorkingSet) addRange(address unsafe.Pointer, byteCount uintptr) {
+	if start := uintptr(address); byteCount > 0 {
+		s.ranges = append(s.ranges, addressRange{start &^ (lineBytes - 1), (start + byteCount + lineBytes - 1) &^ (lineBytes - 1)})
+	}
+}

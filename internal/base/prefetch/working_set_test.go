@@ -1,0 +1,43 @@
+package prefetch
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// isolatedObject shares no cache line with another object.
+type isolatedObject [4 * lineBytes]byte
+
+func TestWorkingSetFollowsOnlyTaggedFields(t *testing.T) {
+	type inner struct {
+		buffer []byte `prefetch:"follow"`
+		absent *int   `prefetch:"follow"`
+	}
+	type outer struct {
+		inline   inner
+		child    any `prefetch:"follow"`
+		value    any `prefetch:"follow"`
+		untagged *isolatedObject
+	}
+	child := &inner{buffer: make([]byte, 0, 4*maxSliceBytes)}
+	root := &outer{inline: inner{buffer: make([]byte, 1)}, child: child, value: 1, untagged: new(isolatedObject)}
+	var set WorkingSet
+	set.Collect(root, nil)
+	set.Prefetch()
+	childBytes := child.buffer[:cap(child.buffer)]
+	for name, test := range map[string]struct {
+		pointer    any
+		isExpected bool
+	}{
+		"root": {&root.untagged, true}, "field of an inline struct": {&root.inline.buffer[0], true}, "interface": {child, true},
+		"start of a capacity": {&childBytes[maxSliceBytes-1], true}, "rest of a capacity": {&childBytes[2*maxSliceBytes], false},
+		"untagged field": {root.untagged, false},
+	} {
+		address := reflect.ValueOf(test.pointer).Pointer()
+		isIncluded := slices.ContainsFunc(set.ranges, func(r addressRange) bool { return r.start <= address && address < r.end })
+		if isIncluded != test.isExpected {
+			t.Errorf("%s: included is %t, expected %t", name, isIncluded, test.isExpected)
+		}
+	}
+}
