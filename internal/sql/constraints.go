@@ -34,10 +34,10 @@ func (s *Session) runSetConstraints(_ *step, node *pg_query.ConstraintsSetStmt) 
 	changed := *s.settings.Values
 	changed.ConstraintModes = modes
 	s.settings.Replace(&changed, s.settings.Committed)
-	return newCompletion("SET CONSTRAINTS"), s.executor.VerifyDeferredKeys(modes)
+	return newCompletion("SET CONSTRAINTS"), s.executor.RunDeferredWork(modes)
 }
 
-// resolveDeferrableKeys returns the foreign keys called name in the first namespace that has any.
+// resolveDeferrableKeys returns the foreign keys and constraint triggers called name in the first namespace that has any.
 func (s *Session) resolveDeferrableKeys(name *pg_query.RangeVar, defers bool) (oids []schema.OID, err error) {
 	resolver := s.txn.Schema.Resolver
 	if name.Schemaname != "" {
@@ -50,13 +50,15 @@ func (s *Session) resolveDeferrableKeys(name *pg_query.RangeVar, defers bool) (o
 			index := slices.IndexFunc(table.ForeignKeys, func(key schema.ForeignKey) bool {
 				return key.Name == name.Relname
 			})
-			if index < 0 {
-				continue
+			isDeferrable := true
+			if index >= 0 {
+				oids, isDeferrable = append(oids, table.ForeignKeys[index].OID), table.ForeignKeys[index].Deferrable
+			} else if trigger := table.FindConstraintTrigger(name.Relname); trigger != nil {
+				oids, isDeferrable = append(oids, trigger.Constraint.OID), trigger.Constraint.Deferrable
 			}
-			if defers && !table.ForeignKeys[index].Deferrable {
+			if defers && !isDeferrable {
 				return nil, pgerror.New(pgerrcode.WrongObjectType, `constraint "%s" is not deferrable`, name.Relname)
 			}
-			oids = append(oids, table.ForeignKeys[index].OID)
 		}
 		if oids != nil {
 			return oids, nil

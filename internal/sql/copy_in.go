@@ -123,6 +123,9 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
 	}
 	_, err = s.txn.Schema.RunWithoutRestart(func() (err error) {
+		if err := load.loader.Start(); err != nil {
+			return err
+		}
 		if err := load.addRows(reader, s.engine.config.Jobs); err != nil {
 			return err
 		}

@@ -69,8 +69,6 @@ type Config struct {
 	Jobs *jobs.Registry
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
-	// ListRowTriggers, which tests set, gives tables their triggers. No statement creates one.
-	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// ClusterID identifies the cluster in its backups.
 	ClusterID string
 	Recover   RecoveryHandler
@@ -157,7 +155,6 @@ func (e *Engine) configureNode() {
 	n.Routines = routine.Linker{}
 	n.Options = executor.Options{
 		CreateTemporaryFile: config.CreateTemporaryFile, GetTableStatistics: config.GetTableStatistics,
-		ListRowTriggers: config.ListRowTriggers,
 	}
 }
 

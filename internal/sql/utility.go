@@ -117,7 +117,7 @@ func skipStatement(_ *Session, _ *step, command string) (completion, error) {
 
 // statementNames holds the names that do not follow from the name of the node type.
 var statementNames = map[string]string{
-	"create_trig": "CREATE TRIGGER", "create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
+	"create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
 	"alter_tsconfiguration": "ALTER TEXT SEARCH CONFIGURATION", "alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
 	"define":           "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
 	"refresh_mat_view": "REFRESH MATERIALIZED VIEW",
@@ -144,7 +144,7 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	}
 	environment := s.executor.NewEnvironment(st.prepared.statement.Source)
 	environment.Variables = st.prepared.statement.Variables
-	change, err := s.executeChange(&ddl.Request{
+	change, err := s.executeWithTriggers(&ddl.Request{
 		Context: s.execution, Environment: environment, Statement: node, SkipsBodyChecks: s.settings.GetText("check_function_bodies") == "off",
 		IsImplicit: s.txn.Request.IsSingleStatement, RunQuery: s.executor.RunInnerQuery, DescribeSession: s.describeSession,
 		CheckSetting: func(name, value string) error {
@@ -168,6 +168,23 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 		s.writeNotice(severity, notice)
 	}
 	return completion{command: change.Tag, rowCount: NoRowCount, unfinished: change.Unfinished}, nil
+}
+
+// executeWithTriggers is executeChange, with the triggers of TRUNCATE.
+func (s *Session) executeWithTriggers(request *ddl.Request) (change *ddl.Result, err error) {
+	tables, err := s.engine.schemaChanges.ListTriggeredTables(request)
+	if err != nil {
+		return nil, err
+	} else if len(tables) == 0 {
+		return s.executeChange(request)
+	}
+	request.IsImplicit = false // It must not commit by itself.
+	err = s.executor.RunWithTruncateTriggers(tables, func() (err error) {
+		request.Environment = s.executor.NewEnvironment(request.Environment.Source)
+		change, err = s.executeChange(request)
+		return err
+	})
+	return change, err
 }
 
 func (s *Session) executeChange(request *ddl.Request) (change *ddl.Result, err error) {

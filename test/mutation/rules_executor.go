@@ -5,7 +5,7 @@ var executorMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/dml/event.go", "isDeferred := key.NotValid && ", "isDeferred := false && "},
 	{"sql/dml", "TestScripts", "sql/dml/window.go", "!slices.Contains(oldKeys, key)", "len(oldKeys) < 0"},
 	{"sql/executor", "TestNestedStatements", "sql/dml/event.go", "q.state.Depth > 0 && ", "false && "},
-	{"sql/executor", "TestNestedStatements", "sql/dml/trigger.go", "oldRow == nil || ", "true || "},
+	{"sql/executor", "TestNestedStatements", "sql/dml/nested.go", "oldRow == nil || ", "true || "},
 	{"sql/executor", "TestNestedStatements", "sql/executor/nested.go",
 		"defer c.Txn.SetVisibleWrites(c.Txn.SetVisibleWrites(c.Txn.Savepoint()))", "c.Txn.SetVisibleWrites(c.Txn.Savepoint())"},
 	{"sql/executor", "TestNestedStatements", "sql/executor/nested.go", "x.Context.FlushWrites()", "error(nil)"},

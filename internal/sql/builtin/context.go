@@ -24,6 +24,8 @@ type Context struct {
 	Ctx           context.Context `prefetch:"follow"`
 	StatementTime time.Time
 	Session       Session
+	// TriggerDepth counts the running triggers and referential actions.
+	TriggerDepth int
 	// Catalog is the statement's schema snapshot, for functions that higher packages register.
 	Catalog any
 	// Cluster is the node's placement controller, for the functions of package admin.

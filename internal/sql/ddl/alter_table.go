@@ -179,6 +179,7 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 	case pg_query.AlterTableType_AT_ReplicaIdentity:
 		rejectIf(true, "REPLICA IDENTITY")
 	default:
-		rejectIf(true, "the ALTER TABLE command %s", strings.TrimPrefix(command.Subtype.String(), "AT_"))
+		rejectIf(triggerModes[command.Subtype] == "", "the ALTER TABLE command %s", strings.TrimPrefix(command.Subtype.String(), "AT_"))
+		b.setTriggerModes(command)
 	}
 }

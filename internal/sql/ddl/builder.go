@@ -112,7 +112,7 @@ func (b *tableBuilder) isRelationNameUsed(name string) bool {
 	return owner != nil && owner.OID != b.table.OID || name == b.table.Name || b.table.FindIndex(name) != nil
 }
 
-// findConstraint returns the CHECK or FOREIGN KEY constraint name, or else the index of the PRIMARY
+// findConstraint returns the CHECK, FOREIGN KEY or trigger constraint name, or else the index of the PRIMARY
 // KEY or UNIQUE constraint name.
 func findConstraint(owner *schema.Table, name string) (*schema.Constraint, *schema.Index) {
 	if i := slices.IndexFunc(owner.Checks, func(c schema.Check) bool { return c.Name == name }); i >= 0 {
@@ -120,6 +120,9 @@ func findConstraint(owner *schema.Table, name string) (*schema.Constraint, *sche
 	}
 	if i := slices.IndexFunc(owner.ForeignKeys, func(k schema.ForeignKey) bool { return k.Name == name }); i >= 0 {
 		return &owner.ForeignKeys[i].Constraint, nil
+	}
+	if trigger := owner.FindConstraintTrigger(name); trigger != nil {
+		return &trigger.Constraint.Constraint, nil
 	}
 	if index := owner.FindIndex(name); index != nil && index.ConstraintOID != 0 {
 		return nil, index

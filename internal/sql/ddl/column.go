@@ -270,6 +270,7 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 		d.dropDependentRelation(view)
 	}
 	d.dropFieldDependents(b.original, column)
+	d.removeDependentTriggers(b.table, func(t *schema.Trigger) bool { return usesColumnInTrigger(t, &column) })
 	for _, other := range slices.Clone(b.table.Columns) {
 		if slices.Contains(listUsedColumns(b.table, other.Generated), column.ID) {
 			d.requireCascade("column " + other.Name + " of table " + b.table.Name)
@@ -321,6 +322,9 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}
 	if len(b.listViewsOnColumn(b.original, column.ID)) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a view or rule")
+	}
+	if slices.ContainsFunc(b.table.Triggers, func(t *schema.Trigger) bool { return usesColumnInTrigger(t, column) }) {
+		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used in a trigger definition")
 	}
 	if slices.ContainsFunc(b.table.Columns, func(c schema.Column) bool {
 		return slices.Contains(listUsedColumns(b.table, c.Generated), column.ID)

@@ -235,6 +235,10 @@ func (b *tableBuilder) dropConstraint(name string, cascades bool) {
 	}
 	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(c schema.Check) bool { return c.Name == name })
 	removeForeignKey(b.table, name)
+	if trigger := b.table.FindConstraintTrigger(name); trigger != nil {
+		fail(pgerrcode.DependentObjectsStillExist, "cannot drop constraint %s on table %s because trigger %s on table %s requires it",
+			name, b.table.Name, trigger.Name, b.table.Name)
+	}
 }
 
 func removeForeignKey(child *schema.Table, name string) {

@@ -83,6 +83,7 @@ func (d *dropper) dropRelationParts(user *schema.Table, dropped dependency) {
 		}
 	}
 	b.table.Checks = d.removeDependentChecks(user, b.table.Checks, dropped)
+	d.removeDependentTriggers(b.table, func(t *schema.Trigger) bool { return dropped.isInText(t.Condition) })
 	for _, index := range slices.Clone(b.table.Indexes) {
 		if dropped.isInText(index.Predicate) || slices.ContainsFunc(index.Columns, func(part schema.IndexColumn) bool {
 			return part.Type.IsDefinedBy(dropped.typeOID) || dropped.isInText(part.Expression)

@@ -12,6 +12,9 @@ func GetTag(node *pg_query.Node) string {
 	return tag
 }
 
+// GetCommandName returns the command with tag as messages name it.
+func GetCommandName(tag string) string { return strings.Replace(tag, "TRUNCATE TABLE", "TRUNCATE", 1) }
+
 // getKeyword returns the SQL spelling of kind, such as "TABLE".
 func getKeyword(kind pg_query.ObjectType) string {
 	if kind == pg_query.ObjectType_OBJECT_MATVIEW {
@@ -30,6 +33,8 @@ func getGrantTag(isGrant bool) string {
 // dispatchStatement returns the tag of node and the function that makes its edits in s.
 func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func()) {
 	if tag, edit = dispatchRoutineStatement(s, node); tag != "" {
+		return tag, edit
+	} else if tag, edit = dispatchTriggerStatement(s, node); tag != "" {
 		return tag, edit
 	}
 	switch n := node.Node.(type) {

@@ -112,8 +112,9 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 	}
 }
 
-// dropDependentExpressions removes the defaults and checks that name the relation or index oid.
+// dropDependentExpressions removes the defaults, checks and triggers that name the relation or index oid.
 func (d *dropper) dropDependentExpressions(oid schema.OID) {
+	d.dropTriggersOfRelation(oid)
 	for _, user := range d.listDependents(oid, schema.TableKind) {
 		updateDescriptor(d.statement, user, func(t *schema.Table) { d.dropDependentDefaults(t, oid) })
 	}
@@ -201,11 +202,20 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 	d.removeDefaultGrants(func(rule *schema.DefaultGrant) bool { return rule.Namespace == namespace.GetObject().OID })
 }
 
-// truncateTables gives the tables new, empty storage. The old storage is collected later.
-func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
-	var targets []*schema.Table
+// ListTriggeredTables returns the tables whose triggers request fires, which only a TRUNCATE does.
+func (m *Manager) ListTriggeredTables(request *Request) (tables []*schema.Table, err error) {
+	if truncate := request.Statement.GetTruncateStmt(); truncate != nil {
+		s := m.newCommand(request).newStatement(request.Context.Ctx, request.Context.Txn, request.Environment.Catalog)
+		err = pgerror.Catch(func() { tables = s.listTruncatedTables(truncate) })
+	}
+	return slices.DeleteFunc(tables, func(t *schema.Table) bool { return len(t.ListTriggers(schema.Truncate)) == 0 }), err
+}
+
+func (s *statement) listTruncatedTables(truncate *pg_query.TruncateStmt) (targets []*schema.Table) {
 	for _, name := range truncate.Relations {
-		targets = append(targets, s.resolveRelation(name.GetRangeVar(), schema.TableKind))
+		if target := s.resolveRelation(name.GetRangeVar(), schema.TableKind); !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
 	}
 	for i := 0; i < len(targets); i++ {
 		s.requirePrivilege(targets[i], schema.Truncate)
@@ -224,7 +234,12 @@ func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
 			targets = append(targets, child)
 		}
 	}
-	for _, target := range targets {
+	return targets
+}
+
+// truncateTables gives the tables new, empty storage. The old storage is collected later.
+func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
+	for _, target := range s.listTruncatedTables(truncate) {
 		updateDescriptor(s, target, func(t *schema.Table) { s.assignStorage(t, true) })
 		s.emptiedTables = append(s.emptiedTables, target.OID)
 		if truncate.RestartSeqs {

@@ -149,7 +149,11 @@ func (s *statement) listFieldUses(user schema.Descriptor, tree *pg_query.Node) m
 		_, _ = plan.Compile(environment, tree, nil)
 	} else {
 		scope := plan.NewScope(environment)
-		scope.AddRow(getExpressionRow(user), user.GetObject().Name)
+		if isTriggerCondition(tree) {
+			scope.AddTriggerRows(getExpressionRow(user))
+		} else {
+			scope.AddRow(getExpressionRow(user), user.GetObject().Name)
+		}
 		_, _ = scope.CompileExpression(tree)
 	}
 	return uses

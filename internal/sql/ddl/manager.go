@@ -130,6 +130,7 @@ func (m *Manager) Execute(request *Request) (*Result, error) {
 			s = command.start(request.Context.Ctx, request.Context.Txn)
 		}
 		s.checkDeferredRegionKeys()
+		s.checkDeferredTriggers()
 	})
 	if needsUnlockedWait(err) && request.IsImplicit {
 		return &Result{Tag: GetTag(request.Statement), Unfinished: command}, nil

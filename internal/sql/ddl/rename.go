@@ -127,6 +127,7 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 				t.Parameters[i].Value = renameInColumnList(parameter.Value, oldName, newName)
 			}
 		}
+		renameColumnInTriggers(t, oldName, newName)
 		for _, text := range listRowExpressions(t) {
 			s.checkCancellation()
 			expression := parseExpression(*text)

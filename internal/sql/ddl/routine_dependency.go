@@ -58,6 +58,7 @@ func (s *statement) dropRoutineDependents() {
 			d := &dropper{s, describeObject(original), s.hasCascade()}
 			if routine := s.base.GetRoutine(oid); routine != nil && current == nil {
 				d.subject = s.describeRoutine(routine)
+				d.dropDependentTriggers(func(t *schema.Trigger) bool { return t.Function == oid })
 				d.dropCallers(oid)
 			}
 			d.dropDependentRoutines(original)

@@ -80,6 +80,9 @@ func listStoredExpressions(descriptor schema.Descriptor) (texts []*string) {
 		for i := range d.Columns {
 			texts = append(texts, &d.Columns[i].Default)
 		}
+		for _, trigger := range d.Triggers {
+			texts = append(texts, &trigger.Condition)
+		}
 		if d.Change != nil { // An edit of such a table fails, so copies of the conversions suffice.
 			for _, text := range d.Change.Conversions {
 				texts = append(texts, &text)

@@ -35,6 +35,8 @@ type reference struct {
 	replacements []assignment
 	newKeySlot   int
 	kind         eventKind
+	// triggers are those of the children that the action changes, or nil.
+	triggers *triggerSet
 	// dependsOnScanOrder is set for a check that the action of another deleted row of the same table can satisfy.
 	dependsOnScanOrder bool
 }
@@ -65,7 +67,7 @@ func newChildSearch(key *foreignKey) childSearch {
 // addReferences compiles the actions that follow from deleting rows, or from assigning the columns
 // at ordinals, and the actions that those cause in turn.
 func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int) error {
-	if !isDelete && len(w.beforeTriggers) > 0 {
+	if !isDelete && w.hasBeforeRowTriggers(schema.Update) {
 		ordinals = exec.NewSlotRange(0, len(w.table.Columns))
 	}
 	ordinals, w.writesNewRows = w.addDerivedOrdinals(ordinals), w.writesNewRows || !isDelete
@@ -122,6 +124,14 @@ func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, even
 	slices.SortStableFunc(w.references, func(a, b *reference) int { return cmp.Compare(a.OID, b.OID) })
 	if !r.changesChildren() {
 		return nil
+	}
+	if r.deletesChildren() {
+		r.triggers, err = r.child.compileTriggers(scope, schema.Delete, nil)
+	} else if event != parentMoved {
+		r.triggers, err = r.child.compileTriggers(scope, schema.Update, r.listDeclaredOrdinals())
+	}
+	if err != nil {
+		return err
 	}
 	return r.child.addReferences(scope, r.deletesChildren(), r.listAssignedOrdinals())
 }
@@ -182,9 +192,7 @@ func (r *reference) listAssignedOrdinals() []int {
 	return listOrdinals(r.replacements)
 }
 
-func (r *reference) changesChildren() bool {
-	return r.action != schema.NoAction && r.action != schema.Restrict
-}
+func (r *reference) changesChildren() bool { return r.action.ChangesChildren() }
 
 func (r *reference) deletesChildren() bool {
 	return r.event == parentDeleted && r.action == schema.Cascade

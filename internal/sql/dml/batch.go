@@ -226,7 +226,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	if !index.IsUniqueKey(change.newRow) {
 		return nil
 	}
-	isFresh := change.origins.fresh&index.bit != 0
+	isFresh := change.origins.fresh&index.bit != 0 && !b.hasWrittenInOtherHome(index)
 	if isFresh && b.uniqueKeys.find(b.newKey) < 0 {
 		b.freshKeyCount++
 	}

@@ -77,6 +77,6 @@ func (r *modificationRun) CheckUpdate(row []types.Value) error {
 func (r *modificationRun) UpdateRow(row []types.Value, emit func() error) (rowCount int64, err error) {
 	copy(r.oldRow, row)
 	before := r.writtenCount
-	err = r.updateRow(r.modification.assignments, r.modification.firstSlot, false, emit)
+	err = r.updateRow(r.modification.assignments, nil, r.modification.firstSlot, false, emit)
 	return r.writtenCount - before, err
 }

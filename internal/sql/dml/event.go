@@ -30,7 +30,7 @@ type eventKind struct {
 	// reference is nil for the check of a new child.
 	reference *reference
 	// trigger, unless nil, replaces key and reference.
-	trigger *exec.RowTrigger
+	trigger *trigger
 }
 
 // event is one action or check for one written row.
@@ -66,6 +66,7 @@ type eventQueue struct {
 	cycle           moveCycle
 	// hasRunStatements is set once a nested statement may have changed rows.
 	hasRunStatements bool
+	changeSets       []*changeSet
 }
 
 // keyActivity is what the execution has done to one foreign key so far.
@@ -83,7 +84,7 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 		if q.execution, q.maxWindowEvents = execution, 0; q.pending.count > 0 { // The previous execution has failed.
 			q.pending = eventList{}
 		}
-		q.hasRunStatements, s.Writes = false, q
+		q.hasRunStatements, q.changeSets, s.Writes = false, nil, q
 		q.parents.reset()
 		clear(q.activity)
 	}
@@ -92,8 +93,17 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 
 // addRow queues the events of change, which w has written.
 func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
-	if q.rowNumber++; change.changed == 0 {
-		return q.addTriggerEvents(w, change)
+	if change.triggers != nil {
+		return q.addTriggeredRow(w, change)
+	}
+	q.rowNumber++
+	return q.addKeyEvents(w, change)
+}
+
+// addKeyEvents queues the actions and the checks of the foreign keys.
+func (q *eventQueue) addKeyEvents(w *rowWriter, change *rowChange) error {
+	if change.changed == 0 {
+		return nil
 	}
 	for _, r := range w.references {
 		if !r.isCausedBy(w.batch, change) {
@@ -116,7 +126,7 @@ func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
 			return err
 		}
 	}
-	return q.addTriggerEvents(w, change)
+	return nil
 }
 
 // addChild requires the parent of the new row of change.
@@ -205,7 +215,7 @@ func (q *eventQueue) runUntilBlocked(list *eventList, mayBlock bool) (blocked ev
 		}
 		runCount := 1
 		if events[0].trigger != nil {
-			err = events[0].fireTrigger(q.state)
+			err = q.fireTrigger(&events[0])
 		} else {
 			isRowSplit := last.eventKind != nil && last.rowNumber == events[0].rowNumber
 			runCount, err = q.runWindow(events, mayBlock && !isRowSplit, &blocked)
@@ -222,7 +232,7 @@ func (q *eventQueue) runUntilBlocked(list *eventList, mayBlock bool) (blocked ev
 // runWindow runs some of the first events, or adds them to blocked, and returns their number.
 func (q *eventQueue) runWindow(events []event, mayBlock bool, blocked *eventList) (eventCount int, err error) {
 	eventCount = len(events)
-	if q.group.runsStatements {
+	if q.group.runsStatements || q.group.hasTriggers {
 		// A window knows nothing of the writes of a nested statement, which any trigger or action may run.
 		mayRunStatement := func(e event) bool { return e.trigger != nil || e.reference != nil && e.reference.changesChildren() }
 		if index := slices.IndexFunc(events, mayRunStatement); index >= 0 {

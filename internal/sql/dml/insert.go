@@ -30,6 +30,8 @@ type insertion struct {
 	hasConstantRegion bool
 	// conflict is nil without ON CONFLICT.
 	conflict *conflictClause
+	// triggers may be nil.
+	triggers *triggerSet
 	// RETURNING reads the row at firstSlot, and its system column xmax at xmaxSlot.
 	firstSlot, xmaxSlot int
 	// runLocal holds the insertRun.
@@ -65,12 +67,19 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 			return nil, err
 		}
 	}
+	if n.triggers, err = w.compileTriggers(scope, schema.Insert, nil); err != nil {
+		return nil, err
+	}
+	sets := []*triggerSet{n.triggers}
+	if n.conflict != nil {
+		sets = append(sets, n.conflict.triggers)
+	}
 	n.findFreshKeys()
 	n.xmaxSlot = scope.AddSystemColumn("xmax", types.XID)
-	mutation := &plan.Mutation{Operation: n}
+	mutation := &plan.Mutation{Operation: addStatementTriggers(n, sets...)}
 	mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList)
 	requireSelectIfRead(scope, w.table, n.firstSlot, mutation.Returning)
-	w.isRepeatable = w.rebuild == nil && n.canRunTwice(mutation.Returning)
+	w.isRepeatable = w.rebuild == nil && !w.group.hasTriggers && n.canRunTwice(mutation.Returning)
 	return mutation, err
 }
 

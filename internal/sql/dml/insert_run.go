@@ -33,7 +33,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 	run.applyDurability()
 	run.proposed.reset()
 	run.rowIndex, run.isExhausted, run.position = 0, false, 0
-	run.readsAhead = !n.group.runsStatements && !(step.InputWrites && n.hasOrderedEvents())
+	run.readsAhead = !n.group.runsStatements && !n.group.hasTriggers && !(step.InputWrites && n.hasOrderedEvents())
 	if n.source == nil {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (n *insertion) evaluateRow(run *insertRun, expressions []exec.Expr) (origin
 }
 
 func (n *insertion) insertRow(run *insertRun, row []types.Value, origins keyOrigins, emit func() error) error {
-	if err := run.write(rowChange{newRow: row, origins: n.confirmOrigins(run.batch, origins)}); err != nil {
+	if err := run.write(rowChange{newRow: row, origins: n.confirmOrigins(run.batch, origins), triggers: n.triggers}); err != nil {
 		return err
 	}
 	if err := n.emitNewRow(&run.rowWriter, row, emit); err != nil {
@@ -147,7 +147,7 @@ func (n *insertion) proposeRows(run *insertRun) error {
 		} else if run.isExhausted {
 			break
 		}
-		if err := n.proposeRow(run, rowChange{newRow: run.newRow, origins: origins}); err != nil {
+		if err := n.proposeRow(run, rowChange{newRow: run.newRow, origins: origins, triggers: n.triggers}); err != nil {
 			return err
 		}
 	}
@@ -162,7 +162,7 @@ func (n *insertion) proposeRows(run *insertRun) error {
 }
 
 func (n *insertion) proposeRow(run *insertRun, change rowChange) error {
-	if n.conflict != nil && len(n.beforeTriggers) > 0 { // The triggers of an upsert precede the search for its conflicts.
+	if n.conflict != nil && n.triggers != nil { // The triggers of an upsert precede the search for its conflicts.
 		if err := run.runBeforeTriggers(&change); err != nil || run.isRowSkipped {
 			return err
 		}

@@ -39,6 +39,9 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	if err := n.addRow(scope, ordinals, values); err != nil {
 		return nil, err
 	}
+	if n.triggers, err = w.compileTriggers(scope, schema.Insert, nil); err != nil {
+		return nil, err
+	}
 	n.findFreshKeys()
 	w.group.addInsertion(scope, n)
 	if err := w.group.addInsertedParents(scope); err != nil {
@@ -50,6 +53,14 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	return &Loader{insertion: n, run: run, valueSlot: valueSlot}, nil
 }
 
+// Start precedes the first row.
+func (l *Loader) Start() error {
+	if l.insertion.triggers == nil {
+		return nil
+	}
+	return l.run.events.startStatement(l.insertion.triggers)
+}
+
 // Add inserts a row whose values have the types of their columns. The error may concern an earlier row.
 func (l *Loader) Add(values []types.Value) error {
 	n, run := l.insertion, l.run
@@ -59,7 +70,10 @@ func (l *Loader) Add(values []types.Value) error {
 	switch {
 	case err != nil:
 	case !n.searchesParentsInBatches():
-		err = run.write(rowChange{newRow: run.newRow, origins: origins})
+		err = run.write(rowChange{newRow: run.newRow, origins: origins, triggers: n.triggers})
+		if run.isRowSkipped { // Each row of the input has a number.
+			run.rowCount++
+		}
 	default:
 		if run.proposed.addRow(run.newRow, origins); run.proposed.isFull() {
 			err = l.writeProposedRows()
@@ -101,8 +115,12 @@ func (l *Loader) Finish() (rowCount int64, err error) {
 	if err := l.run.flush(); err != nil {
 		return 0, err
 	}
-	rowCount = l.run.rowCount // Finish may move rows, and counts them again.
-	return rowCount, l.run.Finish(l.run.state)
+	if l.insertion.triggers != nil {
+		if err := l.run.events.endStatement(l.insertion.triggers); err != nil {
+			return 0, err
+		}
+	}
+	return l.run.writtenCount, l.run.Finish(l.run.state)
 }
 
 // CountCheckedRows returns the number of leading rows that GetFailedRow can no longer return.

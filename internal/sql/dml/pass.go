@@ -32,7 +32,7 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 	}
 	return b.endMutation(b.visitStoredRows(rows, decoder, lock, func() error {
 		copy(b.newRow, b.oldRow)
-		if err := b.write(rowChange{oldRow: b.oldRow, newRow: b.newRow, isInternal: true}); err != nil {
+		if err := b.write(rowChange{oldRow: b.oldRow, newRow: b.newRow}); err != nil {
 			return err
 		}
 		return b.flushIfFull()

@@ -136,9 +136,9 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 }
 
 // searchesParentsInBatches reports whether new rows share one search for their parents. They do not if one may be
-// the parent of the next.
+// the parent of the next, or if a trigger may change their parents.
 func (w *writer) searchesParentsInBatches() bool {
-	return w.parentRegion != nil && w.parentRegion.Parent != w.table.OID
+	return w.parentRegion != nil && w.parentRegion.Parent != w.table.OID && !w.group.hasTriggers
 }
 
 // fillKnownRegions sets the omitted region of each of rows whose parent exists. It leaves the others to fillRegion.

@@ -42,8 +42,8 @@ type rowChange struct {
 	assignments []assignment
 	// isAction is set for a referential action, and isRewrite if oldRow is the result of one that may still be buffered.
 	isAction, isRewrite bool
-	// isInternal is set for a backfill or a move to the parent's region, which fire no trigger.
-	isInternal bool
+	// triggers may be nil.
+	triggers *triggerSet
 }
 
 // applyDurability accompanies each change of a row, and each statement on the table: one that changes nothing may
@@ -57,7 +57,7 @@ func (w *rowWriter) applyDurability() {
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (w *rowWriter) write(change rowChange) error {
 	w.applyDurability()
-	if len(w.beforeTriggers) > 0 {
+	if change.triggers != nil {
 		if err := w.runBeforeTriggers(&change); err != nil || w.isRowSkipped {
 			return err
 		}
@@ -121,10 +121,7 @@ func (w *rowWriter) writeCompleted(change rowChange) (err error) {
 			return err
 		}
 	}
-	if change.changed == 0 {
-		return nil
-	}
-	for i := range w.indexes {
+	for i := 0; i < len(w.indexes) && change.changed != 0; i++ {
 		if err := w.writeIndex(&w.indexes[i], &change); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"regionsql/internal/sql/dml/escrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
 )
 
 // modification is a compiled UPDATE, or a DELETE if it has no assignments.
@@ -15,6 +16,8 @@ type modification struct {
 	source      rowSource
 	firstSlot   int
 	assignments []assignment
+	// triggers may be nil.
+	triggers *triggerSet
 	// escrow, unless nil, is tried before source.
 	escrow *escrow.Plan
 	// runLocal holds the modificationRun.
@@ -48,14 +51,17 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
-	mutation := &plan.Mutation{Operation: m}
+	if m.triggers, err = w.compileTriggers(scope, schema.ParsePrivilege(command), listOrdinals(m.assignments)); err != nil {
+		return nil, err
+	}
+	mutation := &plan.Mutation{Operation: addStatementTriggers(m, m.triggers)}
 	if mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList); err != nil {
 		return nil, err
 	}
 	if source.IsTargetRead() {
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
-	if len(m.assignments) > 0 && !m.hasTriggers() && !scope.IsDeniedByRowSecurity(w.table) {
+	if len(m.assignments) > 0 && !m.triggers.needsExactRows() && !scope.IsDeniedByRowSecurity(w.table) {
 		if err := m.compileEscrow(scope, source, len(statement.FromClause) > 0, mutation.Returning); err != nil {
 			return nil, err
 		}
@@ -129,9 +135,9 @@ func (m *modification) changeRow(w *rowWriter, emit func() error) error {
 	if w.hasWritten(w.oldRow) {
 		return nil
 	} else if len(m.assignments) > 0 {
-		return w.updateRow(m.assignments, m.firstSlot, false, emit)
+		return w.updateRow(m.assignments, m.triggers, m.firstSlot, false, emit)
 	}
-	if err := w.write(rowChange{oldRow: w.oldRow}); err != nil || w.isRowSkipped {
+	if err := w.write(rowChange{oldRow: w.oldRow, triggers: m.triggers}); err != nil || w.isRowSkipped {
 		return err
 	}
 	return emit()
@@ -139,13 +145,13 @@ func (m *modification) changeRow(w *rowWriter, emit func() error) error {
 
 // updateRow applies assignments to oldRow, which is also in the slots from firstSlot.
 // As in PostgreSQL 15, it computes all generated columns again only if isUpsert is set.
-func (w *rowWriter) updateRow(assignments []assignment, firstSlot int, isUpsert bool, emit func() error) error {
+func (w *rowWriter) updateRow(assignments []assignment, triggers *triggerSet, firstSlot int, isUpsert bool, emit func() error) error {
 	copy(w.newRow, w.oldRow)
 	// An assignment may read, and so advance, another mutation of the row.
 	if err := applyAssignments(w.state, assignments, w.newRow); err != nil || w.mutationCount > 1 && w.hasWritten(w.oldRow) {
 		return err
 	}
-	change := rowChange{oldRow: w.oldRow, newRow: w.newRow}
+	change := rowChange{oldRow: w.oldRow, newRow: w.newRow, triggers: triggers}
 	if !isUpsert {
 		change.assignments = assignments
 	}

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -24,6 +25,8 @@ type conflictClause struct {
 	condition    exec.Expr
 	excludedSlot int
 	rowDecoder   *table.Decoder
+	// triggers are those of the update, or nil.
+	triggers *triggerSet
 }
 
 // arbiter is a unique index whose conflicts the clause handles.
@@ -53,6 +56,9 @@ func (n *insertion) compileConflict(
 	scope.AddRowAt(n.table, alias, n.firstSlot)
 	c.excludedSlot = scope.AddRow(n.table, "excluded")
 	if c.assignments, err = n.compileAssignments(scope, n.firstSlot, clause.TargetList); err != nil {
+		return nil, err
+	}
+	if c.triggers, err = n.compileTriggers(scope, schema.Update, listOrdinals(c.assignments)); err != nil {
 		return nil, err
 	}
 	// A column that ALTER TYPE has converted can change when it is computed again, although its inputs do not.
@@ -342,7 +348,7 @@ func (n *insertion) upsertRow(b *rowWriter, row []types.Value, origins keyOrigin
 			return n.updateConflictingRow(b, primaryKey, row, emit)
 		}
 	}
-	if err := b.writeCompleted(rowChange{newRow: row, origins: n.confirmOrigins(b.batch, origins)}); err != nil {
+	if err := b.writeCompleted(rowChange{newRow: row, origins: n.confirmOrigins(b.batch, origins), triggers: n.triggers}); err != nil {
 		return err
 	}
 	return n.emitNewRow(b, row, emit)
@@ -370,5 +376,5 @@ func (n *insertion) updateConflictingRow(b *rowWriter, primaryKey []byte, exclud
 	}
 	b.getEntry(primaryKey).stored = nil
 	s.Slots[n.xmaxSlot] = updatedXmax
-	return b.updateRow(c.assignments, n.firstSlot, true, emit)
+	return b.updateRow(c.assignments, c.triggers, n.firstSlot, true, emit)
 }

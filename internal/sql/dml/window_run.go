@@ -3,6 +3,7 @@ package dml
 import (
 	"slices"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -32,6 +33,27 @@ func (w *window) runEvent(index int) error {
 	}
 	w.scanOwner = nil
 	w.cycle.observe(e)
+	if e.reference.triggers != nil {
+		return w.runTriggeredAction(e, key)
+	}
+	return w.applyToAllChildren(e, key)
+}
+
+// runTriggeredAction runs an action as a statement on the child table, whose owner its BEFORE triggers run as.
+func (w *window) runTriggeredAction(e *event, key *keyState) error {
+	s, triggers := w.state, e.reference.triggers
+	defer s.Host.SetActingUser(s.Host.SetActingUser(triggers.writer.table.Owner))
+	s.TriggerDepth++
+	defer func() { s.TriggerDepth-- }()
+	if err := w.startStatement(triggers); err != nil {
+		return err
+	} else if err := w.applyToAllChildren(e, key); err != nil {
+		return err
+	}
+	return w.endStatement(triggers)
+}
+
+func (w *window) applyToAllChildren(e *event, key *keyState) error {
 	if !w.isStreaming {
 		return w.applyReference(e, key)
 	}
@@ -131,6 +153,10 @@ func (w *window) requireOldKey(e *event) {
 
 func (w *window) changeChildren(e *event, key *keyState) error {
 	s, writer := w.state, e.key.child.getActionWriter(w.state)
+	if s.IsReplica && e.reference.event != parentMoved && key.hasChild() {
+		// PostgreSQL would leave the children without their parent.
+		return pgerror.Unsupported(`the action of constraint "%s" under session_replication_role = replica`, e.key.Name)
+	}
 	// As in PostgreSQL, the child's defaults and checks have the privileges of its owner.
 	if s.Host != nil && len(key.children) > 0 && !e.reference.deletesChildren() {
 		previous := s.Host.SetActingUser(writer.table.Owner)
@@ -155,7 +181,7 @@ func (w *window) changeChild(e *event, child *childRow, writer *rowWriter) error
 	if r.event == parentMoved && !w.followsParent(e, writer.oldRow) {
 		return nil
 	}
-	change := rowChange{oldRow: writer.oldRow, isAction: true, isRewrite: child.values != nil, isInternal: r.event == parentMoved}
+	change := rowChange{oldRow: writer.oldRow, isAction: true, isRewrite: child.values != nil, triggers: r.triggers}
 	if !r.deletesChildren() {
 		change.newRow, change.assignments = writer.newRow, r.replacements
 		change.hasParentRegion = r.action == schema.Cascade && r.SharesRegion()
@@ -184,6 +210,8 @@ func (w *window) readChild(r *reference, child *childRow, row []types.Value) err
 	if child.stored == nil {
 		if err := w.lockChild(child); err != nil {
 			return err
+		} else if child.stored == nil && w.hasRunStatements {
+			return newTriggeredChangeError()
 		}
 	}
 	return r.rowDecoder.Decode(child.primaryKey, child.stored, row)

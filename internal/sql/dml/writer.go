@@ -21,9 +21,7 @@ type writer struct {
 	identityOrdinals []int
 	// references are the foreign keys whose parent rows the statement may delete or change, in the order of
 	// their creation.
-	references     []*reference
-	beforeTriggers []exec.RowTrigger
-	afterTriggers  []*eventKind
+	references []*reference
 	// parentRegion is nil unless the table has region_from.
 	parentRegion *parentRegion
 	// rebuild is nil unless a schema change is in progress.
@@ -52,6 +50,7 @@ type writerGroup struct {
 	foreignKeyCount int
 	// runsStatements is set if a trigger or a function of the mutations may run nested statements.
 	runsStatements bool
+	hasTriggers    bool
 }
 
 func getWriterGroup(scope *plan.Scope) *writerGroup {
@@ -79,7 +78,6 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 		w.rowIDOrdinal = target.GetOrdinal(primary.Columns[0].Column)
 	}
 	w.compileForeignKeys(scope.Environment)
-	w.compileTriggers(scope)
 	if err := w.compileParentRegion(scope); err != nil {
 		return nil, err
 	}
@@ -97,10 +95,13 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 
 // Finish implements exec.Mutation.
 func (w *writer) Finish(s *exec.State) error {
-	if q := w.group.getQueue(s); q.pending.count+len(q.parents.checks)+len(q.parents.unsatisfiable) > 0 {
-		return q.runEvents()
+	q := w.group.getQueue(s)
+	if q.pending.count+len(q.parents.checks)+len(q.parents.unsatisfiable) == 0 {
+		return nil
 	}
-	return nil
+	err := q.runEvents()
+	q.changeSets = nil
+	return err
 }
 
 // addEventKind numbers kind, which belongs to key.

@@ -24,10 +24,20 @@ const AllConstraints schema.OID = 0
 
 // IsDeferred reports whether key is checked at commit.
 func (m ConstraintModes) IsDeferred(key *schema.ForeignKey) bool {
-	for _, oid := range [...]schema.OID{key.OID, AllConstraints} {
+	return key.Deferrable && m.getMode(key.OID, key.InitiallyDeferred)
+}
+
+// IsTriggerDeferred reports whether trigger fires at commit.
+func (m ConstraintModes) IsTriggerDeferred(trigger *schema.Trigger) bool {
+	c := trigger.Constraint
+	return c != nil && c.Deferrable && m.getMode(c.OID, c.InitiallyDeferred)
+}
+
+func (m ConstraintModes) getMode(constraint schema.OID, isInitiallyDeferred bool) bool {
+	for _, oid := range [...]schema.OID{constraint, AllConstraints} {
 		if isDeferred, ok := m[oid]; ok {
-			return isDeferred && key.Deferrable
+			return isDeferred
 		}
 	}
-	return key.InitiallyDeferred
+	return isInitiallyDeferred
 }

@@ -1,10 +1,6 @@
 package exec
 
-import (
-	"slices"
-
-	"regionsql/internal/sql/types"
-)
+import "slices"
 
 // The mutations of a statement are its steps. As in PostgreSQL, the mutation of a WITH query writes a row when that
 // row is first read, and the rows that nothing reads after the statement's own work, from the last query to the first:
@@ -26,15 +22,6 @@ type Mutation interface {
 	// CommutesWith reports whether no result depends on the order of its rows and those of other.
 	CommutesWith(other Mutation) bool
 	Describe() Description
-}
-
-// RowTrigger runs for each row that a mutation or a referential action writes to one table. It may run nested statements.
-type RowTrigger struct {
-	// IsBefore makes it run before the row's constraints are checked, rather than from the statement's event queue.
-	IsBefore bool
-	// Fire gets the table's columns. oldRow is nil for an insert, and newRow for a delete. With IsBefore, it may
-	// change newRow, or skip the row.
-	Fire func(c *Context, oldRow, newRow []types.Value) (skipsRow bool, err error)
 }
 
 // MutationStep runs Operation and stores the values of Returning, if any, in Output.

@@ -20,7 +20,7 @@ type RowFile struct {
 	// and then those bytes.
 	pending   []byte
 	fileBytes int64
-	reader    *bufio.Reader
+	reader    *RowReader
 }
 
 // NewRowFile returns an empty file, which is deleted at the end of the execution at the latest.
@@ -51,24 +51,41 @@ func (f *RowFile) writePending() error {
 	return convertFileError(err)
 }
 
-// ReadRow returns the next row, which must exist. The row stays valid.
-func (f *RowFile) ReadRow() ([]types.Value, error) {
+// RowReader is a position in a RowFile.
+type RowReader struct {
+	source *bufio.Reader
+	row    types.UntypedRow
+}
+
+// NewReader returns a reader before the first row.
+func (f *RowFile) NewReader() (*RowReader, error) {
+	err := f.writePending()
+	f.pending = nil
+	return &RowReader{source: bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.fileBytes), rowFileBufferBytes)}, err
+}
+
+// ReadRow is that of the file's own reader.
+func (f *RowFile) ReadRow() (_ []types.Value, err error) {
 	if f.reader == nil {
-		if err := f.writePending(); err != nil {
+		if f.reader, err = f.NewReader(); err != nil {
 			return nil, err
 		}
-		f.pending, f.reader = nil, bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.fileBytes), rowFileBufferBytes)
 	}
+	return f.reader.ReadRow()
+}
+
+// ReadRow returns the next row, which must exist. The row stays valid.
+func (r *RowReader) ReadRow() ([]types.Value, error) {
 	var header [recordHeaderBytes]byte
-	if _, err := io.ReadFull(f.reader, header[:]); err != nil {
+	if _, err := io.ReadFull(r.source, header[:]); err != nil {
 		return nil, convertFileError(err)
 	}
 	record := make([]byte, binary.LittleEndian.Uint32(header[4:]))
-	if _, err := io.ReadFull(f.reader, record); err != nil {
+	if _, err := io.ReadFull(r.source, record); err != nil {
 		return nil, convertFileError(err)
 	}
-	f.row.Values = make([]types.Value, binary.LittleEndian.Uint32(header[:]))
-	return f.row.Values, convertFileError(codec.Decode(record, &f.row))
+	r.row.Values = make([]types.Value, binary.LittleEndian.Uint32(header[:]))
+	return r.row.Values, convertFileError(codec.Decode(record, &r.row))
 }
 
 // Close deletes the file.

@@ -56,6 +56,13 @@ type Context struct {
 	ConstraintModes ConstraintModes
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
+	// DeferredTriggers belong to Txn too. Savepoints share the slice, so only its end is ever written.
+	DeferredTriggers         []DeferredTrigger
+	IsFiringDeferredTriggers bool
+	// Transition is that of the innermost running trigger.
+	Transition *TransitionTables
+	// IsReplica stands for session_replication_role = 'replica'.
+	IsReplica bool
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
 }

@@ -41,6 +41,8 @@ type Statement struct {
 	Command string
 	// Writes is set if the statement changes or locks rows.
 	Writes bool
+	// HasTriggers is set if it can fire a trigger.
+	HasTriggers bool
 	// HasLockingClause is set if the statement has FOR UPDATE, FOR SHARE or a variant.
 	HasLockingClause bool
 	Accesses         []Access

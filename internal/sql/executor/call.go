@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -13,6 +12,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -97,6 +97,7 @@ func (x *Executor) WriteNotice(severity string, notice *pgerror.Error) error {
 	if _, err := x.GetConnection(); err != nil && !x.Txn.Request.IsSingleStatement {
 		return nil
 	}
+	x.noticeCount++
 	return x.connection.WriteRoutineNotice(severity, notice)
 }
 
@@ -115,7 +116,7 @@ func (x *Executor) CheckRelationsUnused(command string, oids []schema.OID) error
 	for _, oid := range oids {
 		if slices.ContainsFunc(x.outerFrames, func(frame exec.Frame) bool { return frame.UsesRelation(oid) }) {
 			return pgerror.New(pgerrcode.ObjectInUse, `cannot %s "%s" because it is being used by active queries in this session`,
-				strings.Replace(command, "TRUNCATE TABLE", "TRUNCATE", 1), x.Txn.Schema.Catalog.GetTable(oid).Name)
+				ddl.GetCommandName(command), x.Txn.Schema.Catalog.GetTable(oid).Name)
 		}
 	}
 	return nil

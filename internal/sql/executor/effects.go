@@ -61,6 +61,9 @@ func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
 	effects.addIf(NeedsFreshReads, compiled.Writes || compiled.HasLastingCalls())
 	effects.addIf(IsForwardable, (compiled.Writes || isPureQuery) && !st.IsInner && !returnsRecord(compiled))
 	effects.addIf(IsSingleUpdate, compiled.Command == "UPDATE" && len(compiled.Mutations) == 1)
+	if compiled.HasTriggers {
+		effects &^= IsSingleUpdate
+	}
 	if compiled.CallEffects.HasAny(builtin.Notifies) { // The gateway's commit keeps the session's notifications in order.
 		effects &^= IsForwardable | IsSingleUpdate
 	}

@@ -50,8 +50,6 @@ type Options struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// GetTableStatistics replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
-	// ListRowTriggers is that of each plan.Environment.
-	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 }
 
 // StatementCache shares parsed statements, and so their plans, between executors.
@@ -77,8 +75,8 @@ type Executor struct {
 	// nestedPlanBytes is the sum over the running nested statements.
 	nestedPlanBytes int
 	// outerFrames are those of the statements that enclose the running one.
-	outerFrames []exec.Frame
-	stepCount   uint
+	outerFrames            []exec.Frame
+	stepCount, noticeCount uint
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.
@@ -117,7 +115,7 @@ func (x *Executor) applySettings(current *settings.Values) {
 	c, resolver := &x.Context, &x.Txn.Schema.Resolver
 	c.Location, c.FloatDigitsDropped = current.Location, current.FloatDigitsDropped
 	c.HasISOIntervals, c.IsDayFirst = current.HasISOIntervals, current.IsDayFirst
-	c.ConstraintModes, c.MemoryLimit = current.ConstraintModes, current.MemoryLimit
+	c.ConstraintModes, c.MemoryLimit, c.IsReplica = current.ConstraintModes, current.MemoryLimit, current.IsReplica
 	resolver.User, resolver.SearchPath = cmp.Or(x.Settings.ActingUser, current.GetUser()), current.SearchPath
 	c.SettingsVersion++
 }
@@ -141,10 +139,10 @@ func (x *Executor) Admit(effects Effects) error {
 
 var noDeferral = exec.ConstraintModes{exec.AllConstraints: false}
 
-// VerifyDeferredKeys runs, as a statement of its own, the postponed checks that modes does not defer.
-func (x *Executor) VerifyDeferredKeys(modes exec.ConstraintModes) error {
-	if len(x.Context.DeferredKeys) == 0 {
-		return nil
+// RunDeferredWork runs the postponed triggers, and then the postponed checks, that modes does not defer.
+func (x *Executor) RunDeferredWork(modes exec.ConstraintModes) error {
+	if err := x.fireDeferredTriggers(modes); err != nil || len(x.Context.DeferredKeys) == 0 {
+		return err
 	}
 	return x.Txn.RunSilentStatement(sqltxn.StatementStart{}, func() error {
 		return dml.VerifyDeferredKeys(x.NewEnvironment(""), &x.Context, modes)
@@ -153,7 +151,7 @@ func (x *Executor) VerifyDeferredKeys(modes exec.ConstraintModes) error {
 
 // CommitTxn is sqltxn.Transaction.CommitTxn, after the checks that are left to the commit.
 func (x *Executor) CommitTxn() error {
-	if err := x.VerifyDeferredKeys(noDeferral); err != nil {
+	if err := x.RunDeferredWork(noDeferral); err != nil {
 		return err
 	}
 	return x.Txn.CommitTxn()

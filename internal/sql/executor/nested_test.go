@@ -12,11 +12,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/sql"
 	"regionsql/internal/sql/builtin"
-	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -193,30 +190,16 @@ var triggerCases = [][2]string{
 }
 
 const triggerSchema = `CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE log (id serial PRIMARY KEY, note text);
-	CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p ON UPDATE CASCADE ON DELETE CASCADE, n int CHECK (n < 100))`
+	CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p ON UPDATE CASCADE ON DELETE CASCADE, n int CHECK (n < 100));
+	CREATE FUNCTION double_value() RETURNS trigger LANGUAGE plpgsql AS $f$
+	BEGIN NEW.n = 2 * NEW.n; IF NEW.n = 0 THEN RETURN NULL; END IF; RETURN NEW; END $f$;
+	CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $f$
+	BEGIN INSERT INTO log (note) SELECT concat(OLD.n, '>', NEW.n, ' of ', count(*)) FROM c; RETURN NULL; END $f$;
+	CREATE TRIGGER a BEFORE INSERT OR UPDATE ON c FOR EACH ROW EXECUTE FUNCTION double_value();
+	CREATE TRIGGER b AFTER INSERT OR UPDATE OR DELETE ON c FOR EACH ROW EXECUTE FUNCTION log_change()`
 
 func TestRowTriggers(t *testing.T) {
-	formatValue := func(row []types.Value) string {
-		if row == nil {
-			return ""
-		}
-		return fmt.Sprint(row[2].Int())
-	}
-	triggers := map[string][]exec.RowTrigger{"c": {
-		{IsBefore: true, Fire: func(_ *exec.Context, _, newRow []types.Value) (bool, error) {
-			if newRow != nil {
-				newRow[2] = types.NewInt(2 * newRow[2].Int())
-			}
-			return formatValue(newRow) == "0", nil
-		}},
-		{Fire: func(c *exec.Context, oldRow, newRow []types.Value) (bool, error) {
-			_, err := runStatements(&c.Context, builtin.Volatile, fmt.Sprintf(
-				"INSERT INTO log (note) SELECT '%s>%s of ' || count(*) FROM c", formatValue(oldRow), formatValue(newRow)))
-			return false, err
-		}},
-	}}
-	config := sql.Config{ListRowTriggers: func(table *schema.Table) []exec.RowTrigger { return triggers[table.Name] }}
-	connection := pgwiretest.Start(t, pgwiretest.Options{Engine: config}).Connect(t)
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	servertest.Execute(t, connection, triggerSchema)
 	checkResults(t, connection, triggerCases)
 }

@@ -75,7 +75,7 @@ func (x *Executor) NewEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
 		Ctx: x.Context.Ctx, Catalog: x.Txn.Schema.Catalog, Database: x.Context.Session.CurrentDatabase(),
 		User: x.Settings.GetUser(), SearchPath: x.Settings.SearchPath,
-		Regions: x.Context.Regions, Source: source, CompileMutation: dml.Compile, ListRowTriggers: x.node.ListRowTriggers,
+		Regions: x.Context.Regions, Source: source, CompileMutation: dml.Compile,
 		FindVirtualTable: pgcatalog.NewVirtualTableFinder(x.Txn.Schema.Catalog),
 		IsDayFirst:       x.Context.IsDayFirst,
 		Location:         x.Context.Location,

@@ -28,12 +28,6 @@ func TestNestedCasesOnPostgres(t *testing.T) {
 
 func TestTriggerCasesOnPostgres(t *testing.T) {
 	connection := transcript.ConnectToPostgres(t)
-	servertest.Execute(t, connection, triggerSchema+`;
-		CREATE FUNCTION double_value() RETURNS trigger LANGUAGE plpgsql AS $f$
-		BEGIN NEW.n = 2 * NEW.n; IF NEW.n = 0 THEN RETURN NULL; END IF; RETURN NEW; END $f$;
-		CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $f$
-		BEGIN INSERT INTO log (note) SELECT concat(OLD.n, '>', NEW.n, ' of ', count(*)) FROM c; RETURN NULL; END $f$;
-		CREATE TRIGGER a BEFORE INSERT OR UPDATE ON c FOR EACH ROW EXECUTE FUNCTION double_value();
-		CREATE TRIGGER b AFTER INSERT OR UPDATE OR DELETE ON c FOR EACH ROW EXECUTE FUNCTION log_change()`)
+	servertest.Execute(t, connection, triggerSchema)
 	checkResults(t, connection, triggerCases)
 }

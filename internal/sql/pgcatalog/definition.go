@@ -187,6 +187,9 @@ var actionKeywords = map[schema.Action]string{
 func (s snapshot) formatConstraint(oid schema.OID, isPretty bool) string {
 	c, ok := s.findConstraint(oid)
 	if !ok {
+		if c := s.findTriggerConstraint(oid); c != nil {
+			return "TRIGGER" + chooseValue(c.Deferrable, " DEFERRABLE", "") + chooseValue(c.InitiallyDeferred, " INITIALLY DEFERRED", "")
+		}
 		return ""
 	}
 	text := constraintKeywords[c.kind]

@@ -50,6 +50,9 @@ func defineDefinitionFunctions() {
 		defineInquiry("pg_get_constraintdef(oid"+optional+") text", func(s snapshot, arguments []types.Value) any {
 			return s.formatConstraint(getOID(arguments[0]), getOptional(arguments, 1).Bool())
 		})
+		defineInquiry("pg_get_triggerdef(oid"+optional+") text", func(s snapshot, arguments []types.Value) any {
+			return s.formatTrigger(getOID(arguments[0]), getOptional(arguments, 1).Bool())
+		})
 		builtin.Define("pg_get_viewdef(text"+optional+") text stable", getViewDefinition)
 		builtin.Define("pg_get_viewdef(oid"+optional+") text stable", getViewDefinition)
 	}
@@ -145,6 +148,11 @@ func (s snapshot) getComment(oid schema.OID) string {
 	if _, index := s.Catalog.GetIndex(oid); index != nil {
 		return index.Comment
 	}
+	if _, trigger := s.findTrigger(oid); trigger != nil {
+		return trigger.Comment
+	} else if constraint := s.findTriggerConstraint(oid); constraint != nil {
+		return constraint.Comment
+	}
 	found, _ := s.findConstraint(oid)
 	return found.Comment
 }
@@ -194,9 +202,9 @@ func defineHelperFunctions() {
 // NULL is PostgreSQL's answer for an object that does not exist.
 func defineAbsentObjectFunctions() {
 	for _, signature := range []string{
-		"pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef " +
+		"pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef " +
 			"pg_get_statisticsobjdef_columns(oid) text",
-		"pg_get_triggerdef pg_get_ruledef(oid, bool) text",
+		"pg_get_ruledef(oid, bool) text",
 		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible " +
 			"pg_ts_config_is_visible pg_statistics_obj_is_visible(oid) bool",
 	} {

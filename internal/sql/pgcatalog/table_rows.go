@@ -29,7 +29,7 @@ func addClasses(s *rowSet) {
 		class := s.add("oid", table.OID, "relname", table.Name, "relnamespace", table.Namespace,
 			"relowner", table.Owner, "relkind", table.Kind, "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
-			"relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID],
+			"relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID] || len(table.Triggers) > 0,
 			"reloptions", s.listStorageOptions(table), "relacl", chooseValue(table.Kind == schema.CompositeKind, types.Null, s.listACL(table)),
 			"reltype", chooseValue(table.Kind == schema.SequenceKind, 0, schema.GetRowTypeOID(table.OID)))
 		if table.Kind == schema.TableKind {
@@ -152,6 +152,7 @@ func addIndexes(s *rowSet) {
 }
 
 func addConstraints(s *rowSet) {
+	s.addTriggerConstraints()
 	for _, c := range s.listDomainConstraints() {
 		s.add("oid", c.OID, "conname", c.Name, "connamespace", c.table.Namespace, "contype", c.kind, "contypid", c.table.OID,
 			"convalidated", !c.NotValid, "conbin", c.expression, "confupdtype", " ", "confdeltype", " ", "confmatchtype", " ")
@@ -196,6 +197,7 @@ func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
 	s.addTypeDependencies()
 	s.addRoutineDependencies()
+	s.addTriggerDependencies()
 	environment := s.newViewEnvironment()
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
@@ -267,6 +269,11 @@ func (s *rowSet) addDescription(catalog string, oid schema.OID, comment string, 
 }
 
 func addDescriptions(s *rowSet) {
+	s.visitTriggers(func(_ *schema.Table, t *schema.Trigger) {
+		if s.addDescription("pg_trigger", t.OID, t.Comment); t.Constraint != nil {
+			s.addDescription("pg_constraint", t.Constraint.OID, t.Constraint.Comment)
+		}
+	})
 	for _, routine := range s.listRoutines() {
 		s.addDescription("pg_proc", routine.OID, routine.Comment)
 	}

@@ -72,8 +72,6 @@ type Environment struct {
 	Variables         Variables
 	// OnRoutineUse, unless nil, is called for each call of a routine in the statement's own text. It may change the name.
 	OnRoutineUse func(call *pg_query.FuncCall, routine *schema.Routine)
-	// ListRowTriggers, unless nil, returns the triggers of a table in the order in which they fire.
-	ListRowTriggers func(*schema.Table) []exec.RowTrigger
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
 	// OnFieldUse, unless nil, is like OnColumnUse. name is nil unless the use has the form (record).name.

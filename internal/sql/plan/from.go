@@ -119,6 +119,8 @@ func (s *Scope) findVirtualTable(name *pg_query.RangeVar) *VirtualTable {
 func (s *Scope) bindRelationName(name *pg_query.RangeVar, isNullable bool) fromItem {
 	if definition := s.findCommonTable(name); definition != nil {
 		return s.bindCommonTableReference(definition, name, isNullable)
+	} else if s.isTransitionTable(name) {
+		return s.bindTransitionTable(name)
 	}
 	bound := s.bindCatalogRelation(name, isNullable)
 	item := bound.items[0]

@@ -79,9 +79,6 @@ func (s *Scope) AllocateLocal() int { return s.allocateLocal() }
 // GetMutationState returns a variable that all mutations of the statement share.
 func (s *Scope) GetMutationState() *any { return &s.mutationState }
 
-// AddCallEffects records effects of the statement that none of its function calls has.
-func (s *Scope) AddCallEffects(effects builtin.Effects) { s.statement.CallEffects |= effects }
-
 // GetCallEffects returns the effects of all that has been compiled so far.
 func (s *Scope) GetCallEffects() builtin.Effects { return s.statement.CallEffects }
 
@@ -91,6 +88,8 @@ func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema
 		if s.findVirtualTable(name) != nil {
 			s.raiseAt(name.Location, pgerrcode.InsufficientPrivilege, `permission denied: "%s" is a system catalog`,
 				name.Relname)
+		} else if s.isTransitionTable(name) {
+			s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `relation "%s" cannot be the target of a modifying statement`, name.Relname)
 		}
 		relation, err := s.Environment.NewResolver().ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
 		s.checkAt(name.Location, err)

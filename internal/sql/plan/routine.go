@@ -21,6 +21,10 @@ import (
 type RoutineLinker interface {
 	// LinkRoutine sets Eval or Generate of resolved, which has the types of one call of routine.
 	LinkRoutine(routine *schema.Routine, resolved *builtin.Function)
+	// LinkTrigger returns the function of trigger, which belongs to relation and gets records of rowType.
+	LinkTrigger(
+		catalog *schema.Catalog, relation *schema.Table, trigger *schema.Trigger, rowType types.Type,
+	) (exec.TriggerFunction, builtin.Effects)
 	// ValidateRoutine reports the errors in the body of routine that show without a call. bind may be nil.
 	ValidateRoutine(environment *Environment, routine *schema.Routine, bind StatementBinder) error
 }

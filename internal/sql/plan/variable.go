@@ -19,7 +19,8 @@ type Variables struct {
 	// PrefersColumn and PrefersVariable decide a name that is both. Without them it is an error.
 	PrefersColumn, PrefersVariable bool
 	// Constants, unless nil, replace the parameters.
-	Constants []exec.Expr
+	Constants  []exec.Expr
+	Transition TransitionTables
 }
 
 // The types of a parameter for variable.field that has no value. The name may still be that of a column.

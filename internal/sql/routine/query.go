@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/plpgsql"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
@@ -187,6 +188,11 @@ func (a *activation) runSource(source *plpgsql.RowSource, visit rowVisitor) (res
 	}
 	for text, _, rest := parse.CutStatement(script); text != ""; {
 		dynamic.statement, dynamic.plan = pgerror.Must(x.FindStatement(text)), nil
+		if a.transition.Table != 0 { // Its plans cannot be shared.
+			dynamic.statement = &executor.Statement{
+				Statement: dynamic.statement.Statement, IsInner: true, Variables: plan.Variables{Transition: a.transition},
+			}
+		}
 		if text, _, rest = parse.CutStatement(rest); text != "" {
 			a.runSite(&dynamic, discardRow)
 		} else {

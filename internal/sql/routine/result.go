@@ -42,7 +42,7 @@ func (a *activation) convertResult(value types.Value, t types.Type) types.Value 
 	}
 	if record := value.Record(); record == nil && !value.IsNull() {
 		fail(pgerrcode.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
-	} else if record != nil && a.resultType.Record != nil {
+	} else if record != nil && a.resultType.Record != nil && !a.ignoresResult {
 		message := "returned record type does not match expected record type"
 		if a.routine.Result == types.TriggerOID {
 			message = "returned row structure does not match the structure of the triggering table"

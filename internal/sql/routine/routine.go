@@ -40,14 +40,25 @@ type program struct {
 	// inputs and outputs hold the variable of each such parameter.
 	inputs, outputs []int
 	isVolatile      bool
-	activations     sync.Pool
+	// transition and ignoresResult are set only in the program of a trigger.
+	transition    plan.TransitionTables
+	ignoresResult bool
+	activations   sync.Pool
 }
 
 func getProgram(routine *schema.Routine) (*program, error) {
 	if cached, ok := routine.Program.Load().(*program); ok {
 		return cached, nil
 	}
-	p := &program{routine: routine, isVolatile: routine.Volatility == "volatile"}
+	p, err := parseProgram(routine, plan.TransitionTables{})
+	if err == nil {
+		routine.Program.Store(p)
+	}
+	return p, err
+}
+
+func parseProgram(routine *schema.Routine, transition plan.TransitionTables) (*program, error) {
+	p := &program{routine: routine, isVolatile: routine.Volatility == "volatile", transition: transition}
 	signature := plpgsql.Signature{
 		Name: cmp.Or(routine.Name, anonymousName), IsProcedure: routine.IsProcedure && routine.Name != "", ReturnsSet: routine.ReturnsSet,
 		IsTrigger: routine.Result == types.TriggerOID, ReturnsVoid: routine.Result == types.VoidOID,
@@ -73,9 +84,9 @@ func getProgram(routine *schema.Routine) (*program, error) {
 		p.statements[i].Statement, p.statements[i].IsInner = query.Statement, true
 		p.statements[i].Variables = plan.Variables{
 			Names: query.Names, PrefersColumn: p.VariableConflict == "use_column", PrefersVariable: p.VariableConflict == "use_variable",
+			Transition: transition,
 		}
 	}
-	routine.Program.Store(p)
 	return p, nil
 }
 
@@ -138,14 +149,18 @@ type callState struct {
 }
 
 // runCall calls run with a new activation of routine, under the routine's user and settings.
-func runCall(c *builtin.Context, routine *schema.Routine, run func(*activation)) (err error) {
-	x := executor.FromContext(c)
-	if x == nil {
-		return plan.ErrNoExecutor
-	}
+func runCall(c *builtin.Context, routine *schema.Routine, run func(*activation)) error {
 	p, err := getProgram(routine)
 	if err != nil {
 		return err
+	}
+	return p.runCall(c, run)
+}
+
+func (p *program) runCall(c *builtin.Context, run func(*activation)) (err error) {
+	x, routine := executor.FromContext(c), p.routine
+	if x == nil {
+		return plan.ErrNoExecutor
 	}
 	if x.Txn.GetPhase() == sqltxn.Idle { // A job evaluates a stored expression, in a transaction that x does not own.
 		defer x.Txn.StartReadOnly()()

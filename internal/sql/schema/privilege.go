@@ -20,7 +20,7 @@ const (
 	Delete
 	Truncate
 	References
-	Trigger
+	CreateTrigger
 	Usage
 	Create
 	Temporary
@@ -119,7 +119,7 @@ func GetAllPrivileges(descriptor Descriptor) Privileges {
 		if d.Kind == SequenceKind {
 			return Select | Update | Usage
 		}
-		return Insert | Select | Update | Delete | Truncate | References | Trigger
+		return Insert | Select | Update | Delete | Truncate | References | CreateTrigger
 	}
 	return 0
 }

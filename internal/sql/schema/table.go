@@ -46,7 +46,9 @@ type Table struct {
 	Indexes     []Index      `json:",omitempty"`
 	Checks      []Check      `json:",omitempty"`
 	ForeignKeys []ForeignKey `json:",omitempty"`
-	Locality    Locality     `json:",omitzero"`
+	// Triggers is ordered by name.
+	Triggers []*Trigger `json:",omitempty"`
+	Locality Locality   `json:",omitzero"`
 	// Parameters are the storage parameters as the user wrote them: pg_class.reloptions.
 	Parameters []Parameter `json:",omitempty"`
 	// Dependencies are the relations that a view's query or a table's defaults name.
@@ -182,6 +184,9 @@ const (
 	SetNull    Action = 'n'
 	SetDefault Action = 'd'
 )
+
+// ChangesChildren reports whether a deletes or updates the referencing rows.
+func (a Action) ChangesChildren() bool { return a != NoAction && a != Restrict }
 
 // ForeignKey is a FOREIGN KEY constraint. Parent has a unique index on exactly ParentColumns.
 type ForeignKey struct {

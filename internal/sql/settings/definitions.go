@@ -35,6 +35,9 @@ type Definition struct {
 // AdmissionControl may be turned off by a superuser only.
 const AdmissionControl = "admission_control"
 
+// replicationRole decides which triggers fire. Only a superuser may change it.
+const replicationRole = "session_replication_role"
+
 var isolationLevels = []string{"serializable", "repeatable read", "read committed", "read uncommitted"}
 
 // Definitions lists the built-in settings.
@@ -86,6 +89,7 @@ var Definitions = []Definition{
 	},
 	{Name: "role", DefaultValue: "none", apply: acceptText},
 	{Name: "search_path", DefaultValue: `"$user", public`, apply: applySearchPath},
+	{Name: replicationRole, DefaultValue: "origin", apply: applyReplicationRole},
 	{Name: "session_authorization", apply: acceptText, IsReported: true},
 	{
 		Name: "statement_memory_limit", DefaultValue: strconv.Itoa(exec.DefaultMemoryLimit>>20) + "MB",
@@ -213,6 +217,12 @@ func acceptOnly(name, canonical, synonyms string) applyFunc {
 func applyIsolation(target *Values, value string) (string, error) {
 	_, err := acceptOneOf(isolationLevels...)(target, value)
 	return isolationLevels[0], err
+}
+
+func applyReplicationRole(target *Values, value string) (string, error) {
+	canonical, err := acceptOneOf("origin", "replica", "local")(target, value)
+	target.IsReplica = canonical == "replica"
+	return canonical, err
 }
 
 func applyDurability(target *Values, value string) (string, error) {

@@ -16,7 +16,9 @@ type RoutineSettings struct {
 
 // BeginRoutine puts clauses in force until EndRoutine.
 func (s *State) BeginRoutine(r *RoutineSettings, catalog *schema.Catalog, clauses []schema.Parameter) error {
-	needsCheck := func(clause schema.Parameter) bool { return NamesRole(clause.Name) || clause.Name == AdmissionControl }
+	needsCheck := func(clause schema.Parameter) bool {
+		return NamesRole(clause.Name) || clause.Name == AdmissionControl || clause.Name == replicationRole
+	}
 	if r.committed = s.Committed; r.outer == s.Values && !slices.ContainsFunc(clauses, needsCheck) {
 		s.Replace(r.inner, s.Committed)
 		return nil

@@ -170,6 +170,10 @@ func (s *State) checkScope(authority Authority, definition *Definition, changed 
 	case scope == ScopeStored:
 	case definition.isRestricted:
 		return newRestrictedSettingError(definition.Name)
+	case definition.Name == replicationRole:
+		if changed.IsReplica != s.Startup.IsReplica && !s.isSuperuser(authority) {
+			return pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set parameter "%s"`, replicationRole)
+		}
 	case definition.Name == AdmissionControl:
 		mayDisable := s.isSuperuser(authority) || !s.Startup.HasAdmissionControl
 		if !changed.HasAdmissionControl && s.HasAdmissionControl && !mayDisable {

@@ -45,7 +45,7 @@ type Values struct {
 
 	MemoryLimit                              int64
 	HasISOIntervals, IsDayFirst              bool
-	IsDeferrableByDefault                    bool
+	IsDeferrableByDefault, IsReplica         bool
 	IsLocalOnly, IsRegionDurable             bool
 	ConstraintModes                          exec.ConstraintModes
 	TemporaryRoutines                        *schema.TemporaryRoutines

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/settings"
 )
 
@@ -44,6 +45,7 @@ type Savepoint struct {
 	pendingChanges ddl.Pending
 	// deferredKeyCount is the length of exec.Context.DeferredKeys.
 	deferredKeyCount int
+	deferredTriggers []exec.DeferredTrigger
 }
 
 // TakeSavepoint stores the current state in target.
@@ -64,7 +66,7 @@ func (t *Transaction) markRestart(target *Savepoint) {
 func (t *Transaction) markWrites(target *Savepoint) {
 	if target.txnNumber = 0; t.HasSnapshot() {
 		target.txnNumber, target.position = t.txnCount, t.execution.Txn.Savepoint()
-		target.deferredKeyCount = len(t.execution.DeferredKeys)
+		target.deferredKeyCount, target.deferredTriggers = len(t.execution.DeferredKeys), t.execution.DeferredTriggers
 	}
 }
 
@@ -72,8 +74,8 @@ func (t *Transaction) markWrites(target *Savepoint) {
 func (t *Transaction) restore(target *Savepoint) {
 	if c := t.execution; t.HasSnapshot() {
 		position, deferredKeyCount := t.txnStart, 0
-		if target.txnNumber == t.txnCount {
-			position, deferredKeyCount = target.position, target.deferredKeyCount
+		if c.DeferredTriggers = nil; target.txnNumber == t.txnCount {
+			position, deferredKeyCount, c.DeferredTriggers = target.position, target.deferredKeyCount, target.deferredTriggers
 		}
 		c.Txn.RollbackTo(position)
 		c.DeferredKeys = c.DeferredKeys[:deferredKeyCount]

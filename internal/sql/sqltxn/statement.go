@@ -118,6 +118,20 @@ func (t *Transaction) RunSilentStatement(start StatementStart, body func() error
 	return ConvertRestart(err)
 }
 
+// RunRestartableStatement is RunSilentStatement for a body that runs nested statements. A restart also undoes their
+// notifications and settings, and repeats their sequence values.
+func (t *Transaction) RunRestartableStatement(start StatementStart, body func() error) error {
+	var initial Savepoint
+	t.markRestart(&initial)
+	return t.RunSilentStatement(start, func() error {
+		err := body()
+		if errors.Is(err, kv.ErrRestartStatement) && t.execution.Depth == 0 {
+			t.repeatFrom(&initial)
+		}
+		return err
+	})
+}
+
 // RefreshCatalog reads the schema for a statement that uses no data. It takes no snapshot for the transaction.
 func (t *Transaction) RefreshCatalog(staleness time.Duration) error {
 	if !t.HasSnapshot() {

@@ -136,6 +136,8 @@ func listChangeLocks(statement *pg_query.Node, relations []schema.OID) []session
 		return nil
 	case *pg_query.Node_CommentStmt:
 		mode = sessionlock.ShareUpdateExclusive
+	case *pg_query.Node_CreateTrigStmt:
+		mode = sessionlock.ShareRowExclusive
 	case *pg_query.Node_IndexStmt:
 		mode = sessionlock.Share
 		if statement.GetIndexStmt().Concurrent {

@@ -198,7 +198,7 @@ func (t *Transaction) beginTxn(options kv.TxnOptions) {
 func (t *Transaction) DiscardTxn() {
 	if txn := t.execution.Txn; txn != nil {
 		t.collectStats()
-		t.execution.Txn, t.execution.DeferredKeys, t.Sequences.altered = nil, nil, nil
+		t.execution.Txn, t.execution.DeferredKeys, t.execution.DeferredTriggers, t.Sequences.altered = nil, nil, nil, nil
 		txn.Rollback()
 	}
 }

@@ -70,7 +70,9 @@ func readFile(t *testing.T, path string) string {
 func TestNamedTestsCallTheirFunctions(t *testing.T) {
 	sources := readTestSources(t)
 	sources["TestCallsReturnRecordedResults"] = readFile(t, "testdata/environment.txt")
-	sources["TestScripts/catalog.sql"] = readFile(t, "../../../internal/sql/routine/testdata/portable/catalog.sql")
+	for _, script := range []string{"catalog.sql", "triggers.sql", "trigger_definitions.sql"} {
+		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/routine/testdata/portable/"+script)
+	}
 	for _, script := range []string{"composite_types.sql", "extensions.sql", "operator_classes.sql", "row_security.sql"} {
 		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/ddl/testdata/portable/"+script)
 	}

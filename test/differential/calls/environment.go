@@ -19,7 +19,7 @@ var environmentTests = []struct{ testName, functions string }{
 		pg_collation_is_visible pg_conversion_is_visible pg_encoding_to_char pg_function_is_visible pg_get_constraintdef
 		pg_get_expr pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_result
 		pg_get_function_sqlbody pg_get_indexdef pg_get_keywords pg_get_partition_constraintdef pg_get_partkeydef
-		pg_get_ruledef pg_get_serial_sequence pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_triggerdef
+		pg_get_ruledef pg_get_serial_sequence pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
 		pg_get_userbyid pg_get_viewdef pg_has_role pg_opclass_is_visible pg_operator_is_visible
 		pg_opfamily_is_visible pg_partition_ancestors pg_relation_is_publishable pg_sleep
 		pg_statistics_obj_is_visible pg_table_is_visible pg_tablespace_location
@@ -31,6 +31,8 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
 	{"TestScripts/catalog.sql", "has_function_privilege pg_get_functiondef"},
+	{"TestScripts/triggers.sql", "pg_trigger_depth suppress_redundant_updates_trigger"},
+	{"TestScripts/trigger_definitions.sql", "pg_get_triggerdef"},
 	{"TestScripts/row_security.sql", "row_security_active"},
 	{"TestListenerThatLagsIsDisconnected", "pg_listening_channels pg_notification_queue_usage pg_notify"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
