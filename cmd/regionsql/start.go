@@ -107,6 +107,9 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 		return config, fmt.Errorf("--cache-size must be at least %v", new(byteSize(storage.MinCacheBytes)))
 	case config.Placement.DeadNodeTimeout <= 0 || config.MaxConnections < 0:
 		return config, errors.New("--dead-node-timeout must be positive, and --max-connections must not be negative")
+	case config.Region == "" || config.Zone == "":
+		// An unset variable would otherwise put all nodes in the default zone.
+		return config, errors.New("--region and --zone must not be empty")
 	case o.diskCheck != "all":
 		return config, fmt.Errorf("--disk-check %s is not supported: remove the flag, and run "+
 			"`regionsql region recover` if a group waits for a voter that is lost", o.diskCheck)

@@ -39,6 +39,7 @@ func TestNodeCommandsRejectBadArguments(t *testing.T) {
 		"start --single-node":                               "--certs-dir",
 		"start --insecure --certs-dir certs":                "none of the others",
 		"start --insecure --single-node --join 127.0.0.1:1": "none of the others",
+		"start --insecure --zone=":                          "must not be empty",
 		"start --insecure --cache-size much":                "512MiB",
 		"start --insecure --cache-size 1KB":                 "at least 8.0 MiB",
 		"start --insecure --max-clock-offset 0":             "--max-clock-offset",
