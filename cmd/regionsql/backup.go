@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -20,6 +19,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/objectstore"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
 )
@@ -36,18 +37,24 @@ const unknownTotal = -1
 func newBackupCommand() *cobra.Command {
 	var url string
 	var excludedRegions []string
+	var location locationOptions
 	command := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Write one consistent snapshot of a running cluster to a new file",
-		Long: "Write one consistent snapshot of all databases, roles and regions to a new file. " +
-			"It needs a superuser,\n" +
-			"and blocks no transaction. FILE appears only once it is complete, verified and synced. " +
-			"It is not encrypted.",
-		Example: "  regionsql backup --url postgres://root@db1/defaultdb shop.backup",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		Use:   "backup LOCATION|FILE",
+		Short: "Write one consistent snapshot of a running cluster",
+		Long: "Write one consistent snapshot of all databases, roles and regions. It needs a superuser, and blocks no transaction.\n" +
+			"The nodes write to a LOCATION in parallel, as a job. A FILE is written by this command, and is not encrypted.\n\n" + locationHelp,
+		Example: "  regionsql backup --url postgres://root@db1/defaultdb 's3://backups/monday?region=us-east-1'\n" +
+			"  regionsql backup --url postgres://root@db1/defaultdb shop.backup",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if objectstore.IsURL(arguments[0]) {
+				request := &jobspb.BackupRequest{Action: jobspb.BackupRequest_BACKUP, ExcludedRegions: excludedRegions}
+				return location.sendRequest(command, url, arguments[0], request)
+			} else if err := location.checkUnused(); err != nil {
+				return err
+			}
 			var summary backup.Summary
-			err := createBackupFile(arguments[0], command.ErrOrStderr(), func(file io.Writer) (err error) {
+			err = createBackupFile(arguments[0], command.ErrOrStderr(), func(file io.Writer) (err error) {
 				summary, err = downloadBackup(command.Context(), url, excludedRegions, file, command.ErrOrStderr())
 				return err
 			})
@@ -58,6 +65,7 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	addURLFlag(command.Flags(), &url)
+	location.addFlags(command.Flags())
 	command.Flags().StringSliceVar(&excludedRegions, "exclude-region", nil,
 		"leave out the rows that are homed in this region, which may be unavailable")
 	return command
@@ -147,14 +155,7 @@ func newByteProgressBar(output io.Writer, totalBytes int64, description string) 
 }
 
 func printBackupSummary(output io.Writer, action string, summary backup.Summary) error {
-	_, err := fmt.Fprintf(output, "%s (%s): %s in %s, and %s, as of %s.\nRegions: %s\n",
-		action, humanize.Bytes(uint64(summary.ByteCount)), english.Plural(int(summary.RowCount), "row", ""),
-		english.Plural(len(summary.ListRelations(schema.TableKind)), "table", ""),
-		english.Plural(len(summary.Catalog.ListRoles()), "role", ""),
-		summary.SnapshotTime.Format(time.RFC3339Nano), strings.Join(schema.ListRegionNames(summary.Regions), ","))
-	for _, line := range summary.DescribeMissingRows() {
-		fmt.Fprintln(output, line)
-	}
+	_, err := fmt.Fprintln(output, summary.Describe(action))
 	return err
 }
 

@@ -13,7 +13,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
 
+	"regionsql/internal/objectstore"
 	"regionsql/internal/sql"
+	"regionsql/internal/sql/backup"
 	"regionsql/internal/topology"
 )
 
@@ -74,6 +76,7 @@ type recoverOptions struct {
 	isWholeRegion              bool
 	destroyedRegions           []string
 	backupPath                 string
+	location                   locationOptions
 }
 
 func newRecoverCommand(shared *nodeOptions) *cobra.Command {
@@ -87,7 +90,11 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 		Example: "  regionsql region recover sa-east --url postgres://root@east1/defaultdb",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.backupPath == "" {
+			if objectstore.IsURL(options.backupPath) {
+				return options.recoverFromLocation(command, arguments[0])
+			} else if err := options.location.checkUnused(); err != nil {
+				return err
+			} else if options.backupPath == "" {
 				return options.runRecovery(command, arguments[0], strings.NewReader(""))
 			}
 			file, err := os.Open(options.backupPath)
@@ -111,8 +118,24 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 	command.Flags().StringSliceVar(&options.destroyedRegions, "destroyed", nil,
 		"for global: the regions whose nodes will not return with their disks")
 	command.Flags().StringVar(&options.backupPath, "backup", "",
-		"a backup of this cluster, for the rows that have no copy")
+		"the LOCATION or FILE of a backup of this cluster, for the rows that have no copy")
+	options.location.addFlags(command.Flags())
 	return command
+}
+
+func (o *recoverOptions) recoverFromLocation(command *cobra.Command, name string) error {
+	location, err := o.location.describeLocation(o.backupPath)
+	if err != nil {
+		return err
+	}
+	// The first reading verifies the region's files.
+	if err := backup.StreamRegion(command.Context(), location, name, io.Discard); err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(backup.StreamRegion(command.Context(), location, name, writer)) }()
+	return o.runRecovery(command, name, reader)
 }
 
 func (o *recoverOptions) runRecovery(command *cobra.Command, name string, backup io.Reader) error {

@@ -11,34 +11,70 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/objectstore"
+	"regionsql/internal/sql/backup"
 )
 
 type restoreOptions struct {
 	url          string
 	onlyVerifies bool
+	location     locationOptions
+	selection    jobspb.Selection
 }
 
 func newRestoreCommand() *cobra.Command {
 	var options restoreOptions
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Load a backup into a new cluster",
-		Long: "Verify a backup, then load it into an initialized, empty cluster that has the backup's regions " +
-			"in the same\n" +
-			"order. Everything appears at once, at the end. After a failure, run it again. " +
-			"The role root keeps its password.",
-		Example: "  regionsql restore --url postgres://root@db1/defaultdb shop.backup\n" +
+		Use:   "restore LOCATION|FILE",
+		Short: "Load a backup into a new cluster, or a part of it into a running one",
+		Long: "Load a backup into an initialized, empty cluster that has the backup's regions in the same order. The role root\n" +
+			"keeps its password. With --database or --table, add those to any cluster. Everything appears at once, at the end.\n\n" +
+			locationHelp,
+		Example: "  regionsql restore --url postgres://root@db1/defaultdb file:///mnt/backups/monday\n" +
+			"  regionsql restore --url postgres://root@db1/shop --table orders --into recovered file:///mnt/backups/monday\n" +
 			"  regionsql restore --verify-only shop.backup",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			isPartial := options.selection.Database != "" || len(options.selection.Tables) > 0
+			if options.selection.Into != "" && !isPartial {
+				return errors.New("--into needs --database or --table")
+			} else if objectstore.IsURL(arguments[0]) {
+				return options.restoreLocation(command, arguments[0])
+			} else if isPartial {
+				return errors.New("--database and --table need a LOCATION, such as file:///DIRECTORY")
+			} else if err := options.location.checkUnused(); err != nil {
+				return err
+			}
 			return options.restoreFile(command, arguments[0])
 		},
 	}
-	addURLFlag(command.Flags(), &options.url)
-	command.Flags().BoolVar(&options.onlyVerifies, "verify-only", false,
-		"check and describe the file, without a cluster")
+	flags := command.Flags()
+	addURLFlag(flags, &options.url)
+	options.location.addFlags(flags)
+	flags.BoolVar(&options.onlyVerifies, "verify-only", false, "check and describe the backup, without a cluster")
+	flags.StringVar(&options.selection.Database, "database", "", "restore only this database")
+	flags.StringArrayVar(&options.selection.Tables, "table", nil, "restore only the table [[DATABASE.]SCHEMA.]NAME; repeatable")
+	flags.StringVar(&options.selection.Into, "into", "", "the new name of the database, or an existing schema for the tables")
 	command.MarkFlagsMutuallyExclusive("url", "verify-only")
+	command.MarkFlagsMutuallyExclusive("database", "table", "verify-only")
 	return command
+}
+
+func (o *restoreOptions) restoreLocation(command *cobra.Command, url string) error {
+	if !o.onlyVerifies {
+		return o.location.sendRequest(command, o.url, url, &jobspb.BackupRequest{Action: jobspb.BackupRequest_RESTORE, Selection: &o.selection})
+	}
+	location, err := o.location.describeLocation(url)
+	if err != nil {
+		return err
+	}
+	summary, err := backup.VerifyLocation(command.Context(), location)
+	if err != nil {
+		return err
+	}
+	return printBackupSummary(command.OutOrStdout(), "Verified the backup", summary)
 }
 
 func (o *restoreOptions) restoreFile(command *cobra.Command, path string) error {

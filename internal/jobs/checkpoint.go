@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -39,6 +40,9 @@ type homeProgress struct {
 	pass   uint32
 	tasks  map[*task]bool
 	totals *jobspb.Totals
+	// outputs only grows. The first savedOutputCount are stored.
+	outputs          [][]byte
+	savedOutputCount int
 	// isChanged is set by progress, and lastError by a retried error, until the next checkpoint.
 	isChanged bool
 	lastError error
@@ -76,8 +80,8 @@ func (p *homeProgress) update(change func()) {
 	change()
 }
 
-// takeCheckpoint returns a nil checkpoint if nothing has changed since its last call.
-func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, lastError error) {
+// takeCheckpoint returns a nil checkpoint if nothing has changed since its last call. newOutputs are not stored yet.
+func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, newOutputs [][]byte, lastError error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isChanged {
@@ -88,7 +92,7 @@ func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, lastErro
 		}
 	}
 	lastError, p.lastError, p.isChanged = p.lastError, nil, false
-	return checkpoint, lastError
+	return checkpoint, p.outputs[p.savedOutputCount:], lastError
 }
 
 // trackHome returns the progress in home, which is saved until ctx ends.
@@ -97,11 +101,11 @@ func (e *Execution) trackHome(ctx context.Context, home kv.RegionID) *homeProgre
 	e.homes = append(e.homes, p)
 	e.background.Go(func() {
 		for interval := minCheckpointInterval; ctxtime.Sleep(ctx, interval) == nil; {
-			checkpoint, lastError := p.takeCheckpoint()
+			checkpoint, newOutputs, lastError := p.takeCheckpoint()
 			if lastError != nil {
 				e.recordError(ctx, lastError, true)
 			}
-			if checkpoint != nil && e.saveCheckpoint(ctx, p, checkpoint) != nil {
+			if checkpoint != nil && e.saveCheckpoint(ctx, p, checkpoint, newOutputs...) != nil {
 				p.update(func() { p.isChanged = true })
 			}
 			interval = time.Duration(proto.Size(checkpoint)) * time.Second / checkpointBytesPerSecond
@@ -121,22 +125,44 @@ func (r *Registry) readClock() hlc.Timestamp {
 // requireExport keeps txn from recording batches that the loss of their region could undo (X2).
 func (p *homeProgress) requireExport(txn kv.Txn) { txn.RequireExport(p.home, p.startedAt) }
 
-func (l lease) saveCheckpoint(ctx context.Context, p *homeProgress, checkpoint *jobspb.Checkpoint) error {
-	row, err := encodeRow(checkpoint)
-	if err != nil {
-		return err
-	}
-	return l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		p.requireExport(txn)
-		return txn.Put(getCheckpointKey(l.record.Id, p.home), row, kv.AllColumns)
+func (l lease) saveCheckpoint(ctx context.Context, p *homeProgress, checkpoint *jobspb.Checkpoint, newOutputs ...[]byte) error {
+	outputKey := binary.BigEndian.AppendUint64(getOutputPrefix(l.record.Id, p.home), uint64(p.savedOutputCount))
+	err := l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		if l.record.Snapshot == 0 { // A job with a snapshot writes no rows.
+			p.requireExport(txn)
+		}
+		if len(newOutputs) > 0 {
+			if err := putMessage(txn, outputKey, &jobspb.Outputs{Outputs: newOutputs}); err != nil {
+				return err
+			}
+		}
+		return putMessage(txn, getCheckpointKey(l.record.Id, p.home), checkpoint)
 	})
+	if err == nil {
+		p.update(func() { p.savedOutputCount += len(newOutputs) })
+	}
+	return err
 }
 
 // loadCheckpoint returns nil if the job has saved none for home.
-func (l lease) loadCheckpoint(ctx context.Context, home kv.RegionID) (checkpoint *jobspb.Checkpoint, err error) {
+func (l lease) loadCheckpoint(ctx context.Context, home kv.RegionID) (checkpoint *jobspb.Checkpoint, outputs [][]byte, err error) {
+	var rows []*jobspb.Outputs
 	err = l.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
-		checkpoint, err = getMessage[jobspb.Checkpoint](ctx, txn, getCheckpointKey(l.record.Id, home), kv.NoLock)
+		if checkpoint, err = getMessage[jobspb.Checkpoint](ctx, txn, getCheckpointKey(l.record.Id, home), kv.NoLock); err == nil {
+			rows, _, err = scanMessages[jobspb.Outputs](ctx, txn, getOutputPrefix(l.record.Id, home))
+		}
 		return err
 	})
-	return checkpoint, err
+	for _, row := range rows {
+		outputs = append(outputs, row.Outputs...)
+	}
+	return checkpoint, outputs, err
+}
+
+// ListOutputs returns those of SpanWork.RecordProgress, once each, after ProcessSpans has succeeded.
+func (e *Execution) ListOutputs() (outputs [][]byte) {
+	for _, p := range e.homes {
+		p.update(func() { outputs = append(outputs, p.outputs...) })
+	}
+	return outputs
 }

@@ -95,6 +95,7 @@ func (r *Registry) startJobs(ctx context.Context) error {
 		return err
 	}
 	r.metrics.setActiveJobs(records)
+	r.renewPins(records)
 	for _, record := range records {
 		kind := r.findKind(record.Kind)
 		if kind == nil || !isRunnable(record) && !record.IsAttached || !r.markRunning(record.Id) {

@@ -30,6 +30,8 @@ var (
 // retrySchedule spaces the attempts of one operation. The zero value precedes the first failure.
 type retrySchedule struct {
 	delay time.Duration
+	// conflictCount counts the errors with SQLSTATE 40001.
+	conflictCount int
 	// shortageStart is the time of the first of consecutive errors of class 53.
 	shortageStart time.Time
 	// outageStart and outageEnd are the times of the first and the latest 58R01 of one outage.
@@ -40,6 +42,9 @@ type retrySchedule struct {
 func (s *retrySchedule) recordFailure(kind *Kind, err error) (isTransient bool) {
 	s.delay = min(max(2*s.delay, minRetryDelay), maxRetryDelay)
 	code := pgerror.GetCode(err)
+	if code == pgerrcode.SerializationFailure {
+		s.conflictCount++
+	}
 	if errors.As(err, new(finalError)) {
 		return false
 	} else if pgerrcode.IsInsufficientResources(code) {
@@ -56,7 +61,7 @@ func (s *retrySchedule) recordFailure(kind *Kind, err error) (isTransient bool) 
 		s.outageEnd = time.Now()
 		return !kind.FailsAfterOutage || time.Since(s.outageStart) < outageTimeout
 	}
-	return pgerrcode.IsTransactionRollback(code) || pgerrcode.IsOperatorIntervention(code)
+	return pgerrcode.IsTransactionRollback(code) || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsConnectionException(code)
 }
 
 // MarkFinal returns err as an error that is not retried, whatever its SQLSTATE.

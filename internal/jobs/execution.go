@@ -117,7 +117,9 @@ func (e *Execution) Finish(ctx context.Context, txn kv.Txn) error {
 		return err
 	}
 	for _, progress := range e.homes {
-		progress.requireExport(txn)
+		if record.Snapshot == 0 {
+			progress.requireExport(txn)
+		}
 	}
 	record.RowCount = e.sumProgress().RowCount
 	return endJob(ctx, txn, record)

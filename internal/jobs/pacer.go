@@ -41,9 +41,9 @@ const (
 type pacer struct {
 	measureQueueDelay func() time.Duration
 	// countClientRequests may be nil.
-	countClientRequests              func() uint64
-	pauses                           prometheus.Counter
-	slots, runningBytes, sortBuffers *semaphore.Weighted
+	countClientRequests                           func() uint64
+	pauses                                        prometheus.Counter
+	slots, runningBytes, sortBuffers, spanWorkers *semaphore.Weighted
 
 	// mutex guards the following fields. requestCount is the result of countClientRequests at windowStart.
 	mutex                             sync.Mutex
@@ -55,7 +55,7 @@ func (r *Registry) newPacer() *pacer {
 	return &pacer{
 		measureQueueDelay: r.measureQueueDelay, countClientRequests: r.config.CountClientRequests, pauses: r.metrics.pauses,
 		slots: semaphore.NewWeighted(slotCount), runningBytes: semaphore.NewWeighted(maxRunningBytes),
-		sortBuffers: semaphore.NewWeighted(sortBufferCount),
+		sortBuffers: semaphore.NewWeighted(sortBufferCount), spanWorkers: semaphore.NewWeighted(maxSpanWorkers),
 	}
 }
 

@@ -32,6 +32,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
@@ -51,6 +52,8 @@ type Kind struct {
 	RollBack func(context.Context, kv.Txn, *Execution) error
 	// ProcessBatch is what Execution.ProcessSpans runs on the workers.
 	ProcessBatch func(context.Context, kv.Txn, *Batch) error
+	// ProcessSpan replaces ProcessBatch for a job that does not visit the current rows.
+	ProcessSpan func(context.Context, *SpanWork) error
 	// Discover, unless nil, creates the jobs that the cluster's state needs. The coordinator calls it
 	// periodically and after Registry.WakeCoordinator.
 	Discover func(context.Context) error
@@ -70,6 +73,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// CountClientRequests returns how many requests of clients the node has served so far. Without it jobs never yield.
 	CountClientRequests func() uint64
+	// SetPins, unless nil, keeps the sorted snapshots of the active jobs readable for a minute.
+	SetPins func([]hlc.Timestamp)
 	// EstimateBytes returns the size of the rows in spans, from a sample that it reads with scan.
 	EstimateBytes func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error)
 }
@@ -86,6 +91,8 @@ type Registry struct {
 	scanRequests, discoveryRequests chan struct{}
 	// unredactedErrors maps the ID of a job that has just failed on this node to its *jobspb.Error.
 	unredactedErrors sync.Map
+	// sharedStates maps the ID and the epoch of a job to its *sharedState.
+	sharedStates sync.Map
 
 	// mutex guards the following fields, and orders the start of a task with Close.
 	mutex sync.Mutex

@@ -32,8 +32,8 @@ type Pass struct {
 	StartsOnGateway bool
 }
 
-// ProcessSpans runs Kind.ProcessBatch on every row of passes that has existed since the job began, at least once, and
-// returns the sums of Batch.Counters. In each home the passes follow one another. Homes, and the groups of a home,
+// ProcessSpans runs Kind.ProcessBatch on every row of passes that has existed since the job began, or Kind.ProcessSpan on
+// all their keys, at least once. It returns the sums of Batch.Counters. In each home the passes follow one another. Homes, and the groups of a home,
 // proceed in parallel. Each Execution of a job calls it at most once and with the same passes, and it continues from
 // their checkpoints.
 func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters map[string]int64, err error) {
@@ -52,11 +52,14 @@ func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters 
 }
 
 func (e *Execution) processHome(ctx context.Context, p *homeProgress, passes []Pass) error {
-	checkpoint, err := e.loadCheckpoint(ctx, p.home)
+	checkpoint, outputs, err := e.loadCheckpoint(ctx, p.home)
 	if err != nil {
 		return err
 	}
-	p.update(func() { addTotals(p.totals, checkpoint.GetTotals()) })
+	p.update(func() {
+		addTotals(p.totals, checkpoint.GetTotals())
+		p.outputs, p.savedOutputCount = outputs, len(outputs)
+	})
 	for pass := checkpoint.GetPass(); int(pass) < len(passes); pass, checkpoint = pass+1, nil {
 		spans := checkpoint.GetRemaining()
 		for _, span := range passes[pass].Spans {
@@ -83,7 +86,7 @@ func (e *Execution) processHome(ctx context.Context, p *homeProgress, passes []P
 }
 
 // dispatcher sends the spans of one pass in one home to their workers. Each task has a goroutine and one request at a
-// time. A request ends after about workDuration, and the next is routed anew, so tasks follow ranges and leaders.
+// time. A request ends after about WorkDuration, and the next is routed anew, so tasks follow ranges and leaders.
 type dispatcher struct {
 	lease
 	progress  *homeProgress
@@ -126,11 +129,12 @@ func (d *dispatcher) runTask(t *task) error {
 		if d.ctx.Err() != nil || isLeaseLost(err) {
 			return cmp.Or(context.Cause(d.ctx), err)
 		}
-		hasAdvanced := response.Remaining == nil || response.Totals.GetRowCount() > 0
+		hasAdvanced := response.Remaining == nil || response.Totals.GetRowCount() > 0 || response.Totals.GetByteCount() > 0
 		p.update(func() {
 			addTotals(p.totals, response.Totals)
+			p.outputs = append(p.outputs, response.Outputs...)
 			t.span, p.isChanged = response.Remaining, p.isChanged || hasAdvanced
-			t.rowsPerSecond = float64(response.Totals.GetRowCount()) / max(time.Since(startTime), workDuration).Seconds()
+			t.rowsPerSecond = float64(response.Totals.GetRowCount()) / max(time.Since(startTime), WorkDuration).Seconds()
 			if response.Remaining == nil {
 				delete(p.tasks, t)
 			}
@@ -144,6 +148,8 @@ func (d *dispatcher) runTask(t *task) error {
 			continue
 		} else if !retries.recordFailure(d.registry.findKind(d.record.Kind), err) {
 			return MarkFinal(err)
+		} else if d.record.Snapshot != 0 && retries.conflictCount >= maxSnapshotFailures {
+			return ErrSnapshotLost
 		}
 		p.update(func() { p.lastError = err })
 		if err := ctxtime.Sleep(d.ctx, retries.delay); err != nil {

@@ -19,7 +19,7 @@ const (
 	// historyTrimLength is the least number of records whose deletion is worth a commit.
 	historyTrimLength = 20
 	// maxRateAge is the age from which a checkpoint no longer describes the current rate.
-	maxRateAge = maxCheckpointInterval + 2*workDuration
+	maxRateAge = maxCheckpointInterval + 2*WorkDuration
 	// maxActiveFraction keeps a job that has not ended from appearing complete.
 	maxActiveFraction = 0.99
 )

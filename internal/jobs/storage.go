@@ -22,6 +22,8 @@ const (
 	// A key of checkpointIndex ends with a home.
 	checkpointIndex
 	endedIndex
+	// A key of outputIndex ends with a home and the number of its earlier outputs.
+	outputIndex
 )
 
 const (
@@ -42,9 +44,21 @@ func getCheckpointKey(id int64, home kv.RegionID) []byte {
 	return append(getKey(checkpointIndex, id), byte(home))
 }
 
+func getOutputPrefix(id int64, home kv.RegionID) []byte {
+	return append(getKey(outputIndex, id), byte(home))
+}
+
 func encodeRow(message proto.Message) (kv.Row, error) {
 	encoded, err := proto.Marshal(message)
 	return kv.NewRow(nil).AppendBytes(messageColumn, encoded), err
+}
+
+func putMessage(txn kv.Txn, key []byte, message proto.Message) error {
+	row, err := encodeRow(message)
+	if err != nil {
+		return err
+	}
+	return txn.Put(key, row, kv.AllColumns)
 }
 
 // messagePointer is a pointer to the protobuf message M.
@@ -144,22 +158,31 @@ func getFinalState(record *jobspb.Record) jobspb.State {
 
 func hasEnded(record *jobspb.Record) bool { return record.EndTime != 0 }
 
-// endJob moves record, which txn has locked, to endedIndex and deletes its checkpoints.
+// deleteProgress deletes the checkpoints and the outputs of the job id, and returns the former.
+func deleteProgress(ctx context.Context, txn kv.Txn, id int64) ([]*jobspb.Checkpoint, error) {
+	checkpoints, keys, err := scanMessages[jobspb.Checkpoint](ctx, txn, getKey(checkpointIndex, id))
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	_, outputKeys, err := scanMessages[jobspb.Outputs](ctx, txn, getKey(outputIndex, id))
+	if err != nil {
+		return nil, err
+	}
+	return checkpoints, deleteKeys(txn, append(keys, outputKeys...))
+}
+
+// endJob moves record, which txn has locked, to endedIndex and deletes its progress.
 func endJob(ctx context.Context, txn kv.Txn, record *jobspb.Record) error {
-	checkpoints, keys, err := scanMessages[jobspb.Checkpoint](ctx, txn, getKey(checkpointIndex, record.Id))
+	checkpoints, err := deleteProgress(ctx, txn, record.Id)
 	if err != nil {
 		return err
 	}
 	record.State, record.EndTime, record.Payload, record.Holder = getFinalState(record), time.Now().UnixMicro(), nil, 0
 	record.RowCount = max(record.RowCount, sumTotals(checkpoints).RowCount)
-	row, err := encodeRow(record)
-	if err != nil {
+	if err := txn.Delete(getKey(activeIndex, record.Id)); err != nil {
 		return err
 	}
-	if err := deleteKeys(txn, append(keys, getKey(activeIndex, record.Id))); err != nil {
-		return err
-	}
-	return txn.Put(getKey(endedIndex, record.Id), row, kv.AllColumns)
+	return putMessage(txn, getKey(endedIndex, record.Id), record)
 }
 
 func deleteKeys(txn kv.Txn, keys [][]byte) (err error) {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// workDuration is the time for which a request starts batches. The loss of its worker repeats those.
-	workDuration = 4 * time.Second
+	// WorkDuration is the time for which a request starts batches. The loss of its worker repeats those.
+	WorkDuration = 4 * time.Second
 	// maxSampleScans bounds the time for which one read of a sample occupies a replica.
 	maxSampleScans = 32
 )
@@ -53,6 +53,7 @@ type worker struct {
 	unread   kv.Span
 	deadline time.Time
 	batches  []*startedBatch
+	outputs  [][]byte
 }
 
 // startedBatch outlives the keys of a Batch.
@@ -76,7 +77,9 @@ func (r *Registry) runWork(ctx context.Context, request *jobspb.WorkRequest) *jo
 	}
 	ctx, stop := w.watchLease(ctx)
 	defer stop()
-	if err = w.excludeLaterKeys(ctx); err == nil {
+	if w.kind.ProcessSpan != nil {
+		err = w.runSpanWork(ctx)
+	} else if err = w.excludeLaterKeys(ctx); err == nil {
 		err = w.runBatches(ctx)
 	}
 	response := w.describeProgress()
@@ -90,7 +93,7 @@ func (r *Registry) runWork(ctx context.Context, request *jobspb.WorkRequest) *jo
 
 // describeProgress counts the batches before the first that has not committed.
 func (w *worker) describeProgress() *jobspb.WorkResponse {
-	response, remaining := &jobspb.WorkResponse{Totals: new(jobspb.Totals)}, w.unread
+	response, remaining := &jobspb.WorkResponse{Totals: new(jobspb.Totals), Outputs: w.outputs}, w.unread
 	for _, batch := range w.batches {
 		if batch.totals == nil {
 			remaining.Start = batch.firstKey
@@ -149,7 +152,7 @@ func (w *worker) excludeLaterKeys(ctx context.Context) error {
 func (w *worker) runBatches(ctx context.Context) error {
 	batches, ctx := errgroup.WithContext(ctx)
 	start := w.startBatch
-	if w.deadline = time.Now().Add(workDuration); w.request.IsSorted {
+	if w.deadline = time.Now().Add(WorkDuration); w.request.IsSorted {
 		start = w.startSortedBatch
 	}
 	batches.Go(func() error {

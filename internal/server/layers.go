@@ -248,7 +248,7 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 
 func (n *instance) openJobs(l *layers) {
 	l.jobs = jobs.NewRegistry(jobs.Config{
-		Store: l.gateway, Router: l.host.Router, Logger: n.Logger, Metrics: n.metrics,
+		Store: l.gateway, Router: l.host.Router, Logger: n.Logger, Metrics: n.metrics, SetPins: l.host.SetClusterPins,
 		CountClientRequests: func() uint64 {
 			if n.running.Load() == nil {
 				return 0

@@ -15,9 +15,10 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-// isBackupCopy reports whether node copies regionsql.backup, which stands for the whole cluster.
+// isBackupCopy reports whether node copies regionsql.backup, which stands for the whole cluster, or sends a request.
 func isBackupCopy(node *pg_query.CopyStmt) bool {
-	return node.Relation.GetSchemaname() == "regionsql" && node.Relation.GetRelname() == "backup"
+	name := node.Relation.GetRelname()
+	return node.Relation.GetSchemaname() == "regionsql" && (name == "backup" || name == "backup_request" && node.IsFrom)
 }
 
 func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, error) {
@@ -31,7 +32,7 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction,
 			"COPY regionsql.backup cannot run inside a transaction block")
 	case node.IsFrom:
-		return s.runRestore(st)
+		return s.runBackupInput(node.Relation.Relname == "backup_request")
 	}
 	return newCompletion("COPY"), s.runBackup(node.Options)
 }
@@ -73,21 +74,15 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.PinnedSnapshot); err != nil {
 		return err
 	}
-	// A restored cluster has no fence, so it would never skip the lost values.
-	if len(s.getCatalog().FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil })) > 0 {
-		if err := s.engine.node.Sequences.CheckPositionsRecovered(s.execution.Ctx, s.execution.Txn); err != nil {
-			return err
-		}
-	}
-	config := &s.engine.config
-	origin := backup.Origin{
-		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,
+	manifest, err := s.engine.backups.PrepareExport(s.execution.Ctx, s.execution.Txn, s.getCatalog(), excluded)
+	if err != nil {
+		return err
 	}
 	s.client.StartCopyOut(true, 0)
 	s.txn.Schema.RecordUseOfAll()
 	// An outdated index is exported as it is, and upgraded after the restore.
 	s.txn.Schema.AllowOutdatedIndexes()
-	err = backup.Export(s.execution.Ctx, s.execution.Txn, s.getCatalog(), origin, copyDataWriter{s.client})
+	err = backup.Export(s.execution.Ctx, s.execution.Txn, manifest, copyDataWriter{s.client})
 	if err == nil {
 		s.client.FinishCopyOut()
 	}
@@ -102,7 +97,8 @@ func (w copyDataWriter) Write(data []byte) (int, error) {
 	return len(data), w.client.Flush()
 }
 
-func (s *Session) runRestore(st *step) (completion, error) {
+// runBackupInput reads a backup to restore, or else a request.
+func (s *Session) runBackupInput(isRequest bool) (completion, error) {
 	if err := s.txn.CheckWritable("COPY FROM"); err != nil {
 		return completion{}, err
 	}
@@ -117,7 +113,10 @@ func (s *Session) runRestore(st *step) (completion, error) {
 	if err != nil {
 		return completion{}, err
 	}
-	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, s.engine.config.Jobs, input, func(line string) {
+	if isRequest {
+		return newCompletion("COPY"), s.engine.backups.ServeRequest(s.execution.Ctx, input, s.reportLine)
+	}
+	rowCount, err := s.engine.backups.RestoreStream(s.execution.Ctx, input, func(line string) {
 		s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "%s", line))
 	})
 	s.engine.config.Logger.Info("restore ended", "user", s.loginRole.Name, "rows", rowCount,

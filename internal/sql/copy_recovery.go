@@ -84,16 +84,19 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 		return completion{}, err
 	}
 	logger := s.engine.config.Logger.With("user", s.loginRole.Name, "region", request.Name)
-	request.Report = func(line string) {
-		s.client.WriteNotice("INFO", pgerror.New(pgerrcode.SuccessfulCompletion, "%s", line))
-		_ = s.client.Flush() // The statement's result reports a lost connection.
-	}
+	request.Report = s.reportLine
 	request.Authorize = s.authorizeRecovery
 	request.Session = s.execution
 	err = s.engine.config.Recover(s.execution.Ctx, request)
 	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss,
 		"accepts_partial_transactions", request.AcceptsPartialTransactions, "error", err)
 	return newCompletion("COPY"), err
+}
+
+// reportLine sends line to the client at once.
+func (s *Session) reportLine(line string) {
+	s.client.WriteNotice("INFO", pgerror.New(pgerrcode.SuccessfulCompletion, "%s", line))
+	_ = s.client.Flush() // The statement's result reports a lost connection.
 }
 
 func (s *Session) checkRecoveryAllowed(st *step, name string) error {

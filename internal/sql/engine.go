@@ -90,6 +90,7 @@ type Engine struct {
 	node          executor.Node
 	forwarding    *forward.Node
 	schemaChanges *ddl.Manager
+	backups       *backup.Service
 	locks         *sessionlock.Manager
 	statements    statementCache
 	statistics    statisticsTable
@@ -128,7 +129,11 @@ func NewEngine(config Config) *Engine {
 	e.background.Go(e.watchLeadership)
 	e.background.Go(func() { e.node.TableStatistics.Run(e.ctx, e.node.ReadCatalog) })
 	e.schemaChanges.RegisterJobs()
-	backup.RegisterJobs(config.Jobs)
+	e.backups = &backup.Service{
+		Store: config.Store, Jobs: config.Jobs, Catalogs: &e.node.Catalogs, Sequences: e.node.Sequences,
+		Version: config.Version, Cluster: config.ClusterID,
+	}
+	e.backups.RegisterJobs()
 	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)

@@ -23,6 +23,7 @@ import (
 
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/testutil"
 )
 
@@ -107,9 +108,14 @@ func restoreBackup(t *testing.T, fixture *zip.Reader) *servertest.Cluster {
 	cluster := servertest.Start(t, clusterOptions)
 	data, err := fs.ReadFile(fixture, backupName)
 	testutil.RequireNoError(t, err)
-	_, err = backup.Restore(t.Context(), cluster.GetStore(1), cluster.GetServer(1).Jobs(), bytes.NewReader(data), func(line string) { t.Error(line) })
-	testutil.RequireNoError(t, err)
+	restoreStream(t, cluster, data)
 	return cluster
+}
+
+func restoreStream(t *testing.T, cluster *servertest.Cluster, data []byte) {
+	service := backup.Service{Store: cluster.GetStore(1), Jobs: cluster.GetServer(1).Jobs(), Catalogs: new(schema.Cache)}
+	_, err := service.RestoreStream(t.Context(), bytes.NewReader(data), func(line string) { t.Error(line) })
+	testutil.RequireNoError(t, err)
 }
 
 func writeFixture(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/testutil"
 )
 
@@ -41,13 +42,15 @@ func copyByBackup(t *testing.T, source *servertest.Cluster, release string) *ser
 	testutil.RequireNoError(t, txn.RequireSnapshot(t.Context(), kv.FixedSnapshot))
 	catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)
 	testutil.RequireNoError(t, err)
-	origin := backup.Origin{Version: release, Regions: clusterOptions.Regions}
-	testutil.RequireNoError(t, backup.Export(t.Context(), txn, catalog, origin, &data))
+	service := backup.Service{Store: source.GetStore(1), Version: release, Sequences: table.NewSequences(source.GetStore(1), new(schema.Cache))}
+	defer service.Sequences.Close()
+	manifest, err := service.PrepareExport(t.Context(), txn, catalog, nil)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, backup.Export(t.Context(), txn, manifest, &data))
 	txn.Rollback()
 	source.Kill(source.ListNodes()...)
 	target := servertest.Start(t, clusterOptions)
-	_, err = backup.Restore(t.Context(), target.GetStore(1), target.GetServer(1).Jobs(), &data, func(line string) { t.Error(line) })
-	testutil.RequireNoError(t, err)
+	restoreStream(t, target, data.Bytes())
 	return target
 }
 

@@ -26,6 +26,7 @@ var jsonFiles = map[string][]string{
 	"health/cluster.go":          {"health.Problem"},
 	"sql/backup/export.go":       {"sql/backup.Manifest"},
 	"sql/backup/format.go":       {"sql/backup.Manifest"},
+	"sql/backup/location.go":     {"sql/backup.locationManifest"},
 	"sql/builtin/json_modify.go": nil,
 	"sql/ddl/fill_record.go":     {"sql/ddl.Fill"},
 	"sql/exec/explain_format.go": nil,

@@ -7,12 +7,11 @@
 package jobspb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -116,7 +115,9 @@ type Record struct {
 	// redacts_errors means that error has no values of rows.
 	RedactsErrors bool `protobuf:"varint,19,opt,name=redacts_errors,json=redactsErrors,proto3" json:"redacts_errors,omitempty"`
 	// error_node, unless 0, briefly has the unredacted cause of the rollback in its memory.
-	ErrorNode     uint32 `protobuf:"varint,20,opt,name=error_node,json=errorNode,proto3" json:"error_node,omitempty"`
+	ErrorNode uint32 `protobuf:"varint,20,opt,name=error_node,json=errorNode,proto3" json:"error_node,omitempty"`
+	// snapshot, unless 0, is a timestamp that stays pinned while the job is active.
+	Snapshot      int64 `protobuf:"varint,21,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +288,13 @@ func (x *Record) GetRedactsErrors() bool {
 func (x *Record) GetErrorNode() uint32 {
 	if x != nil {
 		return x.ErrorNode
+	}
+	return 0
+}
+
+func (x *Record) GetSnapshot() int64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -703,7 +711,8 @@ type WorkResponse struct {
 	Totals    *Totals `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
 	Error     *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// leader is the node that should get the next request, or 0.
-	Leader        uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader        uint32   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Outputs       [][]byte `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,12 +775,64 @@ func (x *WorkResponse) GetLeader() uint32 {
 	return 0
 }
 
+func (x *WorkResponse) GetOutputs() [][]byte {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+// Outputs has what the workers of one home have returned between two checkpoints.
+type Outputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outputs       [][]byte               `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outputs) Reset() {
+	*x = Outputs{}
+	mi := &file_jobs_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outputs) ProtoMessage() {}
+
+func (x *Outputs) ProtoReflect() protoreflect.Message {
+	mi := &file_jobs_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
+func (*Outputs) Descriptor() ([]byte, []int) {
+	return file_jobs_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Outputs) GetOutputs() [][]byte {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
 var File_jobs_proto protoreflect.FileDescriptor
 
 const file_jobs_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"jobs.proto\x12\x0eregionsql.jobs\"\xee\x04\n" +
+	"jobs.proto\x12\x0eregionsql.jobs\"\x8a\x05\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x03R\x02id\x12\x12\n" +
@@ -798,7 +859,8 @@ const file_jobs_proto_rawDesc = "" +
 	"\agateway\x18\x12 \x01(\rR\agateway\x12%\n" +
 	"\x0eredacts_errors\x18\x13 \x01(\bR\rredactsErrors\x12\x1d\n" +
 	"\n" +
-	"error_node\x18\x14 \x01(\rR\terrorNode\"\xdd\x01\n" +
+	"error_node\x18\x14 \x01(\rR\terrorNode\x12\x1a\n" +
+	"\bsnapshot\x18\x15 \x01(\x03R\bsnapshot\"\xdd\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -838,12 +900,15 @@ const file_jobs_proto_rawDesc = "" +
 	"isReadOnly\x12(\n" +
 	"\x04span\x18\x05 \x01(\v2\x14.regionsql.jobs.SpanR\x04span\x128\n" +
 	"\x18lock_timeout_nanoseconds\x18\x06 \x01(\x03R\x16lockTimeoutNanoseconds\x12\x1b\n" +
-	"\tis_sorted\x18\a \x01(\bR\bisSorted\"\xb7\x01\n" +
+	"\tis_sorted\x18\a \x01(\bR\bisSorted\"\xd1\x01\n" +
 	"\fWorkResponse\x122\n" +
 	"\tremaining\x18\x01 \x01(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x02 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x15.regionsql.jobs.ErrorR\x05error\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader*\\\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x18\n" +
+	"\aoutputs\x18\x05 \x03(\fR\aoutputs\"#\n" +
+	"\aOutputs\x12\x18\n" +
+	"\aoutputs\x18\x01 \x03(\fR\aoutputs*\\\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\n" +
 	"\n" +
@@ -867,7 +932,7 @@ func file_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_jobs_proto_goTypes = []any{
 	(State)(0),           // 0: regionsql.jobs.State
 	(*Record)(nil),       // 1: regionsql.jobs.Record
@@ -877,12 +942,13 @@ var file_jobs_proto_goTypes = []any{
 	(*Checkpoint)(nil),   // 5: regionsql.jobs.Checkpoint
 	(*WorkRequest)(nil),  // 6: regionsql.jobs.WorkRequest
 	(*WorkResponse)(nil), // 7: regionsql.jobs.WorkResponse
-	nil,                  // 8: regionsql.jobs.Totals.CountersEntry
+	(*Outputs)(nil),      // 8: regionsql.jobs.Outputs
+	nil,                  // 9: regionsql.jobs.Totals.CountersEntry
 }
 var file_jobs_proto_depIdxs = []int32{
 	0, // 0: regionsql.jobs.Record.state:type_name -> regionsql.jobs.State
 	2, // 1: regionsql.jobs.Record.error:type_name -> regionsql.jobs.Error
-	8, // 2: regionsql.jobs.Totals.counters:type_name -> regionsql.jobs.Totals.CountersEntry
+	9, // 2: regionsql.jobs.Totals.counters:type_name -> regionsql.jobs.Totals.CountersEntry
 	3, // 3: regionsql.jobs.Checkpoint.remaining:type_name -> regionsql.jobs.Span
 	4, // 4: regionsql.jobs.Checkpoint.totals:type_name -> regionsql.jobs.Totals
 	3, // 5: regionsql.jobs.WorkRequest.span:type_name -> regionsql.jobs.Span
@@ -907,7 +973,7 @@ func file_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jobs_proto_rawDesc), len(file_jobs_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

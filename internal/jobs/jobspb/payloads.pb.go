@@ -21,6 +21,52 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BackupRequest_Action int32
+
+const (
+	BackupRequest_BACKUP  BackupRequest_Action = 0
+	BackupRequest_RESTORE BackupRequest_Action = 1
+)
+
+// Enum value maps for BackupRequest_Action.
+var (
+	BackupRequest_Action_name = map[int32]string{
+		0: "BACKUP",
+		1: "RESTORE",
+	}
+	BackupRequest_Action_value = map[string]int32{
+		"BACKUP":  0,
+		"RESTORE": 1,
+	}
+)
+
+func (x BackupRequest_Action) Enum() *BackupRequest_Action {
+	p := new(BackupRequest_Action)
+	*p = x
+	return p
+}
+
+func (x BackupRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BackupRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_payloads_proto_enumTypes[0].Descriptor()
+}
+
+func (BackupRequest_Action) Type() protoreflect.EnumType {
+	return &file_payloads_proto_enumTypes[0]
+}
+
+func (x BackupRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BackupRequest_Action.Descriptor instead.
+func (BackupRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{10, 0}
+}
+
 // SchemaChange is the payload of an index build, a rewrite or a validation. The job has the ID of its schema.Change.
 type SchemaChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -496,6 +542,406 @@ func (x *RegionChange) GetWasNeverOpened() bool {
 	return false
 }
 
+// Location is where the files of a backup or an archive are, with the secrets that give access to them.
+type Location struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// region_urls has the locations of the regions whose rows are kept apart.
+	RegionUrls      map[string]string `protobuf:"bytes,2,rep,name=region_urls,json=regionUrls,proto3" json:"region_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AccessKeyId     string            `protobuf:"bytes,3,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	SecretAccessKey string            `protobuf:"bytes,4,opt,name=secret_access_key,json=secretAccessKey,proto3" json:"secret_access_key,omitempty"`
+	SessionToken    string            `protobuf:"bytes,5,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	EncryptionKey   []byte            `protobuf:"bytes,6,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Location) Reset() {
+	*x = Location{}
+	mi := &file_payloads_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Location) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Location) ProtoMessage() {}
+
+func (x *Location) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Location.ProtoReflect.Descriptor instead.
+func (*Location) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Location) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Location) GetRegionUrls() map[string]string {
+	if x != nil {
+		return x.RegionUrls
+	}
+	return nil
+}
+
+func (x *Location) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *Location) GetSecretAccessKey() string {
+	if x != nil {
+		return x.SecretAccessKey
+	}
+	return ""
+}
+
+func (x *Location) GetSessionToken() string {
+	if x != nil {
+		return x.SessionToken
+	}
+	return ""
+}
+
+func (x *Location) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
+	}
+	return nil
+}
+
+// Backup is the payload of a backup.
+type Backup struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Location        *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	ExcludedRegions []string               `protobuf:"bytes,2,rep,name=excluded_regions,json=excludedRegions,proto3" json:"excluded_regions,omitempty"`
+	// id names the files of the job's snapshot. It is empty before the first one.
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	SnapshotCount uint32 `protobuf:"varint,4,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_payloads_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Backup) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *Backup) GetExcludedRegions() []string {
+	if x != nil {
+		return x.ExcludedRegions
+	}
+	return nil
+}
+
+func (x *Backup) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Backup) GetSnapshotCount() uint32 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+// Selection is the part of a backup that a restore loads. An empty one stands for the whole cluster.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// database is restored if tables is empty, and is otherwise the default for their names.
+	Database string   `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Tables   []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// into is the new name of database, or the schema that receives tables.
+	Into          string `protobuf:"bytes,3,opt,name=into,proto3" json:"into,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_payloads_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Selection) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Selection) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Selection) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+// Restore is the payload of a restore. It extends Storage.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// location is absent if the job reads from a client.
+	Location  *Location  `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	BackupId  string     `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Selection *Selection `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
+	// regions and region_generation are those of the cluster when the restore began.
+	Regions          []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
+	RegionGeneration int64    `protobuf:"varint,6,opt,name=region_generation,json=regionGeneration,proto3" json:"region_generation,omitempty"`
+	// storage_ids and keyspaces map the identifiers of the backup's indexes to those in the cluster.
+	StorageIds    map[uint32]uint32 `protobuf:"bytes,7,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Keyspaces     map[uint32]uint32 `protobuf:"bytes,8,rep,name=keyspaces,proto3" json:"keyspaces,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	IsPlaced      bool              `protobuf:"varint,9,opt,name=is_placed,json=isPlaced,proto3" json:"is_placed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_payloads_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Restore) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Restore) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *Restore) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *Restore) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *Restore) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *Restore) GetRegionGeneration() int64 {
+	if x != nil {
+		return x.RegionGeneration
+	}
+	return 0
+}
+
+func (x *Restore) GetStorageIds() map[uint32]uint32 {
+	if x != nil {
+		return x.StorageIds
+	}
+	return nil
+}
+
+func (x *Restore) GetKeyspaces() map[uint32]uint32 {
+	if x != nil {
+		return x.Keyspaces
+	}
+	return nil
+}
+
+func (x *Restore) GetIsPlaced() bool {
+	if x != nil {
+		return x.IsPlaced
+	}
+	return false
+}
+
+// BackupRequest is the input of COPY regionsql.backup_request FROM STDIN. Its secrets are thus in no statement's text.
+type BackupRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Action          BackupRequest_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=regionsql.jobs.BackupRequest_Action" json:"action,omitempty"`
+	Location        *Location              `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	ExcludedRegions []string               `protobuf:"bytes,3,rep,name=excluded_regions,json=excludedRegions,proto3" json:"excluded_regions,omitempty"`
+	Selection       *Selection             `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_payloads_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BackupRequest) GetAction() BackupRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return BackupRequest_BACKUP
+}
+
+func (x *BackupRequest) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *BackupRequest) GetExcludedRegions() []string {
+	if x != nil {
+		return x.ExcludedRegions
+	}
+	return nil
+}
+
+func (x *BackupRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
 var File_payloads_proto protoreflect.FileDescriptor
 
 const file_payloads_proto_rawDesc = "" +
@@ -543,7 +989,53 @@ const file_payloads_proto_rawDesc = "" +
 	"\x05homes\x18\x03 \x03(\rR\x05homes\"P\n" +
 	"\fRegionChange\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12(\n" +
-	"\x10was_never_opened\x18\x02 \x01(\bR\x0ewasNeverOpenedB Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
+	"\x10was_never_opened\x18\x02 \x01(\bR\x0ewasNeverOpened\"\xc2\x02\n" +
+	"\bLocation\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12I\n" +
+	"\vregion_urls\x18\x02 \x03(\v2(.regionsql.jobs.Location.RegionUrlsEntryR\n" +
+	"regionUrls\x12\"\n" +
+	"\raccess_key_id\x18\x03 \x01(\tR\vaccessKeyId\x12*\n" +
+	"\x11secret_access_key\x18\x04 \x01(\tR\x0fsecretAccessKey\x12#\n" +
+	"\rsession_token\x18\x05 \x01(\tR\fsessionToken\x12%\n" +
+	"\x0eencryption_key\x18\x06 \x01(\fR\rencryptionKey\x1a=\n" +
+	"\x0fRegionUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x06Backup\x124\n" +
+	"\blocation\x18\x01 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12)\n" +
+	"\x10excluded_regions\x18\x02 \x03(\tR\x0fexcludedRegions\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12%\n" +
+	"\x0esnapshot_count\x18\x04 \x01(\rR\rsnapshotCount\"S\n" +
+	"\tSelection\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
+	"\x04into\x18\x03 \x01(\tR\x04into\"\x9a\x04\n" +
+	"\aRestore\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x124\n" +
+	"\blocation\x18\x02 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12\x1b\n" +
+	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x127\n" +
+	"\tselection\x18\x04 \x01(\v2\x19.regionsql.jobs.SelectionR\tselection\x12\x18\n" +
+	"\aregions\x18\x05 \x03(\tR\aregions\x12+\n" +
+	"\x11region_generation\x18\x06 \x01(\x03R\x10regionGeneration\x12H\n" +
+	"\vstorage_ids\x18\a \x03(\v2'.regionsql.jobs.Restore.StorageIdsEntryR\n" +
+	"storageIds\x12D\n" +
+	"\tkeyspaces\x18\b \x03(\v2&.regionsql.jobs.Restore.KeyspacesEntryR\tkeyspaces\x12\x1b\n" +
+	"\tis_placed\x18\t \x01(\bR\bisPlaced\x1a=\n" +
+	"\x0fStorageIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
+	"\x0eKeyspacesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8a\x02\n" +
+	"\rBackupRequest\x12<\n" +
+	"\x06action\x18\x01 \x01(\x0e2$.regionsql.jobs.BackupRequest.ActionR\x06action\x124\n" +
+	"\blocation\x18\x02 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12)\n" +
+	"\x10excluded_regions\x18\x03 \x03(\tR\x0fexcludedRegions\x127\n" +
+	"\tselection\x18\x04 \x01(\v2\x19.regionsql.jobs.SelectionR\tselection\"!\n" +
+	"\x06Action\x12\n" +
+	"\n" +
+	"\x06BACKUP\x10\x00\x12\v\n" +
+	"\aRESTORE\x10\x01B Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
 
 var (
 	file_payloads_proto_rawDescOnce sync.Once
@@ -557,27 +1049,46 @@ func file_payloads_proto_rawDescGZIP() []byte {
 	return file_payloads_proto_rawDescData
 }
 
-var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_payloads_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_payloads_proto_goTypes = []any{
-	(*SchemaChange)(nil), // 0: regionsql.jobs.SchemaChange
-	(*Session)(nil),      // 1: regionsql.jobs.Session
-	(*Choice)(nil),       // 2: regionsql.jobs.Choice
-	(*Storage)(nil),      // 3: regionsql.jobs.Storage
-	(*IndexUpgrade)(nil), // 4: regionsql.jobs.IndexUpgrade
-	(*RegionChange)(nil), // 5: regionsql.jobs.RegionChange
-	nil,                  // 6: regionsql.jobs.Session.SettingsEntry
-	nil,                  // 7: regionsql.jobs.Session.ConnectionSettingsEntry
+	(BackupRequest_Action)(0), // 0: regionsql.jobs.BackupRequest.Action
+	(*SchemaChange)(nil),      // 1: regionsql.jobs.SchemaChange
+	(*Session)(nil),           // 2: regionsql.jobs.Session
+	(*Choice)(nil),            // 3: regionsql.jobs.Choice
+	(*Storage)(nil),           // 4: regionsql.jobs.Storage
+	(*IndexUpgrade)(nil),      // 5: regionsql.jobs.IndexUpgrade
+	(*RegionChange)(nil),      // 6: regionsql.jobs.RegionChange
+	(*Location)(nil),          // 7: regionsql.jobs.Location
+	(*Backup)(nil),            // 8: regionsql.jobs.Backup
+	(*Selection)(nil),         // 9: regionsql.jobs.Selection
+	(*Restore)(nil),           // 10: regionsql.jobs.Restore
+	(*BackupRequest)(nil),     // 11: regionsql.jobs.BackupRequest
+	nil,                       // 12: regionsql.jobs.Session.SettingsEntry
+	nil,                       // 13: regionsql.jobs.Session.ConnectionSettingsEntry
+	nil,                       // 14: regionsql.jobs.Location.RegionUrlsEntry
+	nil,                       // 15: regionsql.jobs.Restore.StorageIdsEntry
+	nil,                       // 16: regionsql.jobs.Restore.KeyspacesEntry
 }
 var file_payloads_proto_depIdxs = []int32{
-	1, // 0: regionsql.jobs.SchemaChange.session:type_name -> regionsql.jobs.Session
-	2, // 1: regionsql.jobs.SchemaChange.choices:type_name -> regionsql.jobs.Choice
-	6, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
-	7, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: regionsql.jobs.SchemaChange.session:type_name -> regionsql.jobs.Session
+	3,  // 1: regionsql.jobs.SchemaChange.choices:type_name -> regionsql.jobs.Choice
+	12, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
+	13, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
+	14, // 4: regionsql.jobs.Location.region_urls:type_name -> regionsql.jobs.Location.RegionUrlsEntry
+	7,  // 5: regionsql.jobs.Backup.location:type_name -> regionsql.jobs.Location
+	7,  // 6: regionsql.jobs.Restore.location:type_name -> regionsql.jobs.Location
+	9,  // 7: regionsql.jobs.Restore.selection:type_name -> regionsql.jobs.Selection
+	15, // 8: regionsql.jobs.Restore.storage_ids:type_name -> regionsql.jobs.Restore.StorageIdsEntry
+	16, // 9: regionsql.jobs.Restore.keyspaces:type_name -> regionsql.jobs.Restore.KeyspacesEntry
+	0,  // 10: regionsql.jobs.BackupRequest.action:type_name -> regionsql.jobs.BackupRequest.Action
+	7,  // 11: regionsql.jobs.BackupRequest.location:type_name -> regionsql.jobs.Location
+	9,  // 12: regionsql.jobs.BackupRequest.selection:type_name -> regionsql.jobs.Selection
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_payloads_proto_init() }
@@ -595,13 +1106,14 @@ func file_payloads_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_payloads_proto_rawDesc), len(file_payloads_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_payloads_proto_goTypes,
 		DependencyIndexes: file_payloads_proto_depIdxs,
+		EnumInfos:         file_payloads_proto_enumTypes,
 		MessageInfos:      file_payloads_proto_msgTypes,
 	}.Build()
 	File_payloads_proto = out.File

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/testutil"
 )
 
@@ -100,7 +101,8 @@ func TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore(t *testing.T)
 func restoreBackup(t *testing.T, input io.Reader, warn func(string), regions ...string) *pgx.Conn {
 	t.Helper()
 	cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Regions: regions})
-	_, err := backup.Restore(t.Context(), cluster.GetStore(1), cluster.GetServer(1).Jobs(), input, warn)
+	service := backup.Service{Store: cluster.GetStore(1), Jobs: cluster.GetServer(1).Jobs(), Catalogs: new(schema.Cache)}
+	_, err := service.RestoreStream(t.Context(), input, warn)
 	testutil.RequireNoError(t, err)
 	return cluster.Connect(1)
 }

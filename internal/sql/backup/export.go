@@ -21,19 +21,29 @@ const (
 	entryOverheadBytes = 48
 )
 
-// Export writes the snapshot of txn, a read-only transaction that has read catalog, to output.
-func Export(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, origin Origin, output io.Writer) error {
-	if err := txn.RequireSnapshot(ctx, kv.FixedSnapshot); err != nil {
-		return err
+// PrepareExport returns the manifest for Export. txn is read-only, has a fixed snapshot and has read catalog.
+func (s *Service) PrepareExport(
+	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, excludedRegions []string,
+) (*Manifest, error) {
+	manifest := &Manifest{SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitChanges(catalog), Origin: Origin{
+		Version: s.Version, Cluster: s.Cluster, Regions: catalog.GetRegions(s.Store.InitialRegions()), ExcludedRegions: excludedRegions,
+	}}
+	if err := manifest.readSequences(ctx, txn); err != nil || len(manifest.Sequences) == 0 {
+		return manifest, err
 	}
-	manifest := &Manifest{Origin: origin, SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitChanges(catalog)}
-	writer := newFrameWriter(output)
-	if err := exportManifest(ctx, txn, manifest, writer); err != nil {
+	// A restored cluster has no fence, so it would never skip the lost values.
+	return manifest, s.Sequences.CheckPositionsRecovered(ctx, txn)
+}
+
+// Export writes the snapshot of txn to output as a stream.
+func Export(ctx context.Context, txn kv.Txn, manifest *Manifest, output io.Writer) error {
+	writer, err := startStream(output, manifest)
+	if err != nil {
 		return err
 	}
 	for _, relation := range manifest.ListRelations(schema.TableKind) {
-		layout := table.NewLayout(relation, origin.Regions)
-		layout.Homes = slices.DeleteFunc(layout.Homes, origin.isExcluded)
+		layout := table.NewLayout(relation, manifest.Regions)
+		layout.Homes = slices.DeleteFunc(layout.Homes, manifest.isExcluded)
 		for _, index := range layout.Indexes {
 			if err := exportIndex(ctx, txn, index, writer); err != nil {
 				return err
@@ -41,6 +51,15 @@ func Export(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, origin Ori
 		}
 	}
 	return writer.writeFrame(endFrame, nil)
+}
+
+func startStream(output io.Writer, manifest *Manifest) (*frameWriter, error) {
+	payload, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	writer := newFrameWriter(output)
+	return writer, writer.writeFrame(manifestFrame, payload)
 }
 
 func (o *Origin) isExcluded(home kv.RegionID) bool {
@@ -56,20 +75,24 @@ func omitChanges(catalog *schema.Catalog) *schema.Catalog {
 	return editor.Catalog
 }
 
-func exportManifest(ctx context.Context, txn kv.Txn, manifest *Manifest, writer *frameWriter) error {
-	manifest.Sequences = map[schema.OID]SequenceState{}
-	for _, relation := range manifest.ListRelations(schema.SequenceKind) {
+func (m *Manifest) readSequences(ctx context.Context, txn kv.Txn) error {
+	m.Sequences = map[schema.OID]SequenceState{}
+	for _, relation := range m.ListRelations(schema.SequenceKind) {
 		lastValue, isCalled, err := table.ReadSequenceState(ctx, txn, relation.Sequence, kv.NoLock)
 		if err != nil {
 			return err
 		}
-		manifest.Sequences[relation.OID] = SequenceState{lastValue, isCalled}
+		m.Sequences[relation.OID] = SequenceState{lastValue, isCalled}
 	}
-	payload, err := json.Marshal(manifest)
-	if err != nil {
-		return err
-	}
-	return writer.writeFrame(manifestFrame, payload)
+	return nil
+}
+
+// newColumnFilter returns the function that removes the values of dropped columns, which a stored row of index keeps
+// until it is next written.
+func newColumnFilter(index *table.Index) func(kv.Row) kv.Row {
+	relation := index.Layout.Table
+	isLive := func(id kv.ColumnID) bool { return relation.GetColumn(id) != nil || dml.IsDuplicatesColumn(id) }
+	return func(row kv.Row) kv.Row { return row.RetainColumns(isLive) }
 }
 
 // batchBuilder collects the next batch of one home.
@@ -104,13 +127,10 @@ func exportIndex(ctx context.Context, txn kv.Txn, index *table.Index, writer *fr
 		return nil
 	}
 	builders := make([]batchBuilder, int(homes[len(homes)-1])+1)
-	// A stored row keeps the values of dropped columns until it is next written.
-	isLive := func(id kv.ColumnID) bool {
-		return index.Layout.Table.GetColumn(id) != nil || dml.IsDuplicatesColumn(id)
-	}
+	removeDroppedColumns := newColumnFilter(index)
 	err := table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns},
 		func(pair kv.Pair) error {
-			pair.Row = pair.Row.RetainColumns(isLive)
+			pair.Row = removeDroppedColumns(pair.Row)
 			return builders[kv.GetPartition(pair.Key).Home].addPair(pair, writer)
 		})
 	for i := 0; i < len(builders) && err == nil; i++ {

@@ -1,5 +1,6 @@
-// Package backup copies one snapshot of a cluster to a stream, and loads such a stream into an
-// empty cluster. It copies index entries as they are stored, without decoding them.
+// Package backup copies one snapshot of a cluster, and restores it. It copies index entries as they are stored, without
+// decoding them. A backup is either files in a location (data_file.go), which the workers of a job write and read in
+// parallel, or one stream through a client's connection.
 //
 // A stream is a header followed by frames, with integers in big-endian order:
 //
@@ -19,8 +20,11 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/jackc/pgerrcode"
 	"github.com/klauspost/compress/s2"
 
@@ -238,6 +242,19 @@ type Summary struct {
 	ByteCount, RowCount int64
 	// Table holds the last row, or is nil.
 	Table *schema.Table
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// Describe returns lines for an operator, which start with action.
+func (s Summary) Describe(action string) string {
+	lines := []string{
+		fmt.Sprintf("%s (%s): %s in %s, and %s, as of %s.", action, humanize.Bytes(uint64(s.ByteCount)),
+			english.Plural(int(s.RowCount), "row", ""), english.Plural(len(s.ListRelations(schema.TableKind)), "table", ""),
+			english.Plural(len(s.Catalog.ListRoles()), "role", ""), formatTime(s.SnapshotTime)),
+		"Regions: " + strings.Join(schema.ListRegionNames(s.Regions), ","),
+	}
+	return strings.Join(append(lines, s.DescribeMissingRows()...), "\n")
 }
 
 // Verify returns an error unless input is a complete and intact backup. It calls reportProgress

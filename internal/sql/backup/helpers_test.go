@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 var (
@@ -74,7 +76,13 @@ func readSnapshot(t *testing.T, store kv.Store, read func(kv.Txn, *schema.Catalo
 func takeSlowBackup(t *testing.T, store kv.Store, pause func()) (data []byte) {
 	t.Helper()
 	readSnapshot(t, store, func(txn kv.Txn, catalog *schema.Catalog) error {
-		return backup.Export(t.Context(), txn, catalog, backup.Origin{Regions: store.InitialRegions()}, writerFunc(func(frame []byte) error {
+		service := backup.Service{Store: store, Sequences: table.NewSequences(store, new(schema.Cache))}
+		defer service.Sequences.Close()
+		manifest, err := service.PrepareExport(t.Context(), txn, catalog, nil)
+		if err != nil {
+			return err
+		}
+		return backup.Export(t.Context(), txn, manifest, writerFunc(func(frame []byte) error {
 			data = append(data, frame...)
 			pause()
 			return nil
@@ -83,9 +91,13 @@ func takeSlowBackup(t *testing.T, store kv.Store, pause func()) (data []byte) {
 	return data
 }
 
-// tryRestore avoids PgConn.CopyFrom, which waits on a mutex and so stops virtual time.
 func tryRestore(t *testing.T, connection *pgx.Conn, input io.Reader) error {
-	frontend, result := connection.PgConn().Frontend(), connection.PgConn().Exec(t.Context(), "COPY regionsql.backup FROM STDIN")
+	return tryCopy(t, connection, "regionsql.backup", input)
+}
+
+// tryCopy avoids PgConn.CopyFrom, which waits on a mutex and so stops virtual time.
+func tryCopy(t *testing.T, connection *pgx.Conn, relation string, input io.Reader) error {
+	frontend, result := connection.PgConn().Frontend(), connection.PgConn().Exec(t.Context(), "COPY "+relation+" FROM STDIN")
 	_, err := io.Copy(writerFunc(func(data []byte) error {
 		frontend.Send(&pgproto3.CopyData{Data: data})
 		return frontend.Flush()
@@ -132,4 +144,16 @@ func readTable(t *testing.T, cluster *servertest.Cluster, name string) (relation
 		return nil
 	})
 	return relation
+}
+
+func connectToDatabase(t *testing.T, cluster *servertest.Cluster, name string) *pgx.Conn {
+	t.Helper()
+	config := cluster.Connect(1).Config()
+	config.Database = name
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
 }

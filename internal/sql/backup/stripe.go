@@ -1,20 +1,67 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"sync"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/table"
 )
 
-// A restore does not know the size of its input. It divides each partition into stripes as it goes, and places each on
-// other nodes before it writes there. The stripes grow with the data, which bounds the entries of the directory.
+// A restore divides each partition into stripes, and places each on other nodes before it writes there. The stripes grow
+// with the data, which bounds the entries of the directory. The size of a stream is not known in advance.
 const (
 	minStripeBytes = 48 << 20
 	maxStripeBytes = 2 << 30
-	// A stripe is the earlier bytes of its partition divided by stripeDivisor.
+	// A stripe is the known bytes of its partition divided by stripeDivisor.
 	stripeDivisor = 16
 )
+
+func getStripeBytes(partitionBytes int) int {
+	return min(max(partitionBytes/stripeDivisor, minStripeBytes), maxStripeBytes)
+}
+
+// placeStripes reports whether any partition has several stripes.
+func (i *importer) placeStripes(ctx context.Context) (hasStripes bool) {
+	type weightedKey struct {
+		routingKey []byte
+		byteCount  int
+	}
+	keys, totalBytes := map[kv.Partition][]weightedKey{}, map[kv.Partition]int{}
+	keyspaces := table.DescribeKeyspaces(i.manifest.Catalog, i.manifest.Regions)
+	for prefix, source := range i.sources {
+		partition := kv.GetPartition([]byte(prefix))
+		for _, file := range i.files.findFiles(kv.PrefixSpan(source.prefix)) {
+			key := keyspaces.AlignKey(kv.AppendRoutingKey(nil, file.Start))
+			copy(key, prefix[:kv.KeyspacePrefixLength])
+			keys[partition] = append(keys[partition], weightedKey{key, int(file.ByteCount)})
+			totalBytes[partition] += int(file.ByteCount)
+		}
+	}
+	var partitions sync.WaitGroup
+	defer partitions.Wait()
+	for partition, keys := range keys {
+		maxBytes := getStripeBytes(totalBytes[partition])
+		if partition.Home == kv.GlobalHome || totalBytes[partition] <= maxBytes {
+			continue
+		}
+		hasStripes = true
+		slices.SortFunc(keys, func(a, b weightedKey) int { return bytes.Compare(a.routingKey, b.routingKey) })
+		end := kv.PrefixSpan(keys[len(keys)-1].routingKey[:kv.KeyspacePrefixLength]).End
+		partitions.Go(func() {
+			for j, stripeBytes := 0, 0; j < len(keys) && ctx.Err() == nil; j++ {
+				if stripeBytes >= maxBytes && !bytes.Equal(keys[j-1].routingKey, keys[j].routingKey) {
+					i.service.Store.PlaceEmptySpan(ctx, kv.Span{Start: keys[j].routingKey, End: end})
+					stripeBytes = 0
+				}
+				stripeBytes += keys[j].byteCount
+			}
+		})
+	}
+	return hasStripes
+}
 
 // partitionStripes counts the batches of the first index of each keyspace in one partition. Other indexes share its ranges.
 type partitionStripes struct {
@@ -24,7 +71,7 @@ type partitionStripes struct {
 }
 
 // maybeStartStripe precedes the commit of next.
-func (r *restore) maybeStartStripe(ctx context.Context, next *batch, index *table.Index) {
+func (r *streamRestore) maybeStartStripe(ctx context.Context, next *batch, index *table.Index) {
 	partition := r.convertPartition(kv.GetPartition(next.prefix))
 	if partition.Home == kv.GlobalHome || len(next.entries) == 0 {
 		return
@@ -37,14 +84,14 @@ func (r *restore) maybeStartStripe(ctx context.Context, next *batch, index *tabl
 		return
 	}
 	s.firstIndexes[index.Keyspace], s.maxKeyspace = index, max(s.maxKeyspace, index.Keyspace)
-	if s.stripeBytes >= min(max(s.earlierBytes/stripeDivisor, minStripeBytes), maxStripeBytes) {
+	if s.stripeBytes >= getStripeBytes(s.earlierBytes) {
 		key := kv.AppendRoutingKey(nil, append(kv.AppendIndexPrefix(nil, partition, index.Keyspace, 0), next.entries[0].keySuffix...))
 		key = table.DescribeKeyspaces(r.manifest.Catalog, r.manifest.Regions).AlignKey(key)
 		span := kv.Span{Start: key, End: partition.RoutingSpan().End}
 		if index.Keyspace < s.maxKeyspace {
 			span.End = kv.PrefixSpan(key[:kv.KeyspacePrefixLength]).End
 		}
-		r.store.PlaceEmptySpan(ctx, span)
+		r.service.Store.PlaceEmptySpan(ctx, span)
 		s.earlierBytes, s.stripeBytes = s.earlierBytes+s.stripeBytes, 0
 	}
 	for _, entry := range next.entries {

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+)
+
+func expectCommandError(t *testing.T, line, expected string) {
+	t.Helper()
+	if _, err := executeCommand(t.Context(), strings.Fields(line)...); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("regionsql %s returned %v, expected %q", line, err, expected)
+	}
+}
+
+// checkLocationCommands uses locations below root.
+func checkLocationCommands(t *testing.T, root string) {
+	t.Chdir(t.TempDir())
+	testutil.RequireNoError(t, os.WriteFile("key", []byte(strings.Repeat("ab", 32)+"\n"), 0o600))
+	sourceURL, source := startSingleNode(t)
+	targetURL, target := startSingleNode(t)
+	servertest.Execute(t, source, "CREATE TABLE items (id int); INSERT INTO items SELECT generate_series(1, 1234); CREATE SCHEMA rescue")
+	location := " --encryption-key-file key " + root + "/monday"
+	const expectedSummary = "1,234 rows in 1 table, and 1 role"
+	for _, line := range []string{"backup --url " + sourceURL, "restore --verify-only", "restore --url " + targetURL} {
+		if output := executeCommandLine(t, line+location); !strings.Contains(output, expectedSummary) {
+			t.Errorf("regionsql %s printed %q, expected %q", line, output, expectedSummary)
+		}
+	}
+	executeCommandLine(t, "restore --table items --into rescue --url "+sourceURL+location)
+	servertest.WaitUntilTrue(t, target, 0, "SELECT count(*) = 1234 FROM items")
+	servertest.WaitUntilTrue(t, source, 0, "SELECT count(*) = 1234 FROM rescue.items")
+	expectCommandError(t, "backup --url "+sourceURL+location, "already has a backup")
+	expectCommandError(t, "restore --url "+sourceURL+location, "needs an empty cluster")
+	expectCommandError(t, "restore --verify-only "+root+"/tuesday", "tuesday/manifest is missing")
+	expectCommandError(t, "backup --url "+sourceURL+" --region-location mars="+root+"/mars "+root+"/tuesday", `"mars"`)
+}
+
+func TestCommandsUseADirectory(t *testing.T) {
+	checkLocationCommands(t, "file://"+t.TempDir())
+	testutil.RequireNoError(t, os.WriteFile("short", []byte("abcd"), 0o600))
+	expectCommandError(t, "backup --encryption-key-file key plain", "need a LOCATION")
+	expectCommandError(t, "restore --table items plain", "need a LOCATION")
+	expectCommandError(t, "restore --verify-only --encryption-key-file short file:///absent", "64 hexadecimal digits")
+}

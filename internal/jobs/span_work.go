@@ -1,0 +1,91 @@
+package jobs
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+)
+
+const (
+	// maxSpanWorkers bounds the concurrent calls of Kind.ProcessSpan on a node, each of which may buffer whole files.
+	maxSpanWorkers = 4
+	// sharedStateLifetime is how long a node keeps a result of LoadSharedState after its last use.
+	sharedStateLifetime = 30 * time.Second
+)
+
+// SpanWork is one call of Kind.ProcessSpan, which processes the first keys of Span and records its progress.
+type SpanWork struct {
+	lease
+	// Pass is the index of the span's pass among the arguments of Execution.ProcessSpans.
+	Pass int
+	Span kv.Span
+	// Deadline is when the call should stop starting batches.
+	Deadline time.Time
+
+	worker *worker
+}
+
+func (w *worker) runSpanWork(ctx context.Context) (err error) {
+	defer w.registry.recoverPanic(&err)
+	slots := w.registry.pacer.spanWorkers
+	if slots.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer slots.Release(1)
+	return w.kind.ProcessSpan(ctx, &SpanWork{w.lease, int(w.request.Pass), w.unread, time.Now().Add(WorkDuration), w})
+}
+
+// AdmitBatch waits until a few milliseconds of work may start. The caller calls release when those have ended.
+func (s *SpanWork) AdmitBatch(ctx context.Context) (release func(), err error) {
+	return s.registry.pacer.admitBatch(ctx, 0)
+}
+
+// RecordProgress marks the keys before next as complete. output, unless nil, becomes one of Execution.ListOutputs.
+// Calls must not be concurrent.
+func (s *SpanWork) RecordProgress(next []byte, rowCount, byteCount int64, output []byte) {
+	w := s.worker
+	w.batches = append(w.batches, &startedBatch{totals: &jobspb.Totals{RowCount: rowCount, ByteCount: byteCount}})
+	if w.unread.Start = next; output != nil {
+		w.outputs = append(w.outputs, output)
+	}
+	w.registry.metrics.rows.WithLabelValues(w.record.Kind).Add(float64(rowCount))
+}
+
+// SetRemainingBytes replaces the sample from which the job's percent_done is estimated.
+func (s *SpanWork) SetRemainingBytes(byteCount int64) {
+	s.worker.request.Span.EstimatedBytes = byteCount
+}
+
+type sharedState struct {
+	// loading guards the following fields.
+	loading *semaphore.Weighted
+	value   any
+	expiry  *time.Timer
+}
+
+// LoadSharedState returns the result of load, which the calls for one epoch of a job share on this node.
+func LoadSharedState[T any](ctx context.Context, work *SpanWork, load func() (*T, error)) (*T, error) {
+	states, key := &work.registry.sharedStates, [2]int64{work.record.Id, work.record.Epoch}
+	stored, _ := states.LoadOrStore(key, &sharedState{loading: semaphore.NewWeighted(1)})
+	state := stored.(*sharedState)
+	if state.loading.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer state.loading.Release(1)
+	if state.expiry == nil {
+		state.expiry = time.AfterFunc(sharedStateLifetime, func() { states.Delete(key) })
+	}
+	defer state.expiry.Reset(sharedStateLifetime)
+	if state.value == nil {
+		loaded, err := load()
+		if err != nil {
+			return nil, err
+		}
+		state.value = loaded
+	}
+	return state.value.(*T), nil
+}

@@ -1,0 +1,144 @@
+package objectstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// requestTimeout includes the transfer of an object, and responseTimeout follows that of the request.
+	requestTimeout  = 5 * time.Minute
+	responseTimeout = 30 * time.Second
+	maxIdleRequests = 16
+)
+
+// httpClient contacts only the host of a request: it uses no proxy and follows no redirect.
+var httpClient = &http.Client{
+	Timeout: requestTimeout,
+	Transport: &http.Transport{
+		ResponseHeaderTimeout: responseTimeout, TLSHandshakeTimeout: responseTimeout, IdleConnTimeout: responseTimeout,
+		MaxIdleConnsPerHost: maxIdleRequests, DisableCompression: true,
+	},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+type bucket struct {
+	client *s3.Client
+	// prefix is empty or ends with a slash.
+	name, prefix string
+}
+
+// openBucket does not use the SDK's package config, which would read files, the environment and instance metadata.
+func openBucket(location *url.URL, credentials Credentials) (Store, error) {
+	parameters, err := url.ParseQuery(location.RawQuery)
+	endpoint, region := parameters.Get("endpoint"), parameters.Get("region")
+	delete(parameters, "endpoint")
+	delete(parameters, "region")
+	switch {
+	case err != nil || len(parameters) > 0:
+		return nil, newLocationError("its only parameters are endpoint and region")
+	case endpoint == "" && region == "":
+		return nil, newLocationError("it needs the parameter endpoint, or region for Amazon S3")
+	case credentials.AccessKeyID == "" || credentials.SecretAccessKey == "":
+		return nil, newLocationError("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	options := s3.Options{
+		Region: cmp.Or(region, defaultRegion), HTTPClient: httpClient,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{
+				AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey, SessionToken: credentials.SessionToken,
+			}, nil
+		}),
+		// Many compatible servers lack these checksums, and each object has its own.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	}
+	if endpoint != "" {
+		parsed, err := url.Parse(endpoint)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.User != nil || parsed.RawQuery != "" {
+			return nil, newLocationError("its endpoint must be an http or https URL without credentials")
+		}
+		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
+	}
+	return &bucket{s3.New(options), location.Host, strings.TrimLeft(strings.TrimRight(location.Path, "/")+"/", "/")}, nil
+}
+
+func (b *bucket) getKey(name string) *string { return new(b.prefix + name) }
+
+func (b *bucket) FormatURL(name string) string { return "s3://" + b.name + "/" + b.prefix + name }
+
+// convertError omits the message of a server, which may quote the access key.
+func (b *bucket) convertError(ctx context.Context, action, name string, err error) error {
+	if err == nil {
+		return nil
+	} else if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	code, reason := pgerrcode.ConnectionFailure, "the transfer was interrupted"
+	if failure, isUnanswered := errors.AsType[*url.Error](err); isUnanswered {
+		reason = failure.Err.Error()
+	} else if refusal, isAnswered := errors.AsType[smithy.APIError](err); isAnswered {
+		response, _ := errors.AsType[*smithyhttp.ResponseError](err)
+		switch reason = refusal.ErrorCode(); {
+		case reason == "NoSuchKey":
+			return newNotFoundError(b, name)
+		case response == nil || response.HTTPStatusCode() >= http.StatusInternalServerError:
+		case response.HTTPStatusCode() != http.StatusTooManyRequests && reason != "RequestTimeout":
+			code = pgerrcode.IOError
+		}
+	}
+	return pgerror.New(code, "could not %s %s: %.200s", action, b.FormatURL(name), reason)
+}
+
+func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.getKey(name), Body: bytes.NewReader(data)})
+	return b.convertError(ctx, "write", name, err)
+}
+
+func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+	if err != nil {
+		return nil, b.convertError(ctx, "read", name, err)
+	}
+	defer object.Body.Close()
+	data := bytes.NewBuffer(make([]byte, 0, min(max(aws.ToInt64(object.ContentLength), 0), MaxObjectBytes)+bytes.MinRead))
+	if _, err = data.ReadFrom(io.LimitReader(object.Body, MaxObjectBytes+1)); data.Len() > MaxObjectBytes {
+		return nil, newSizeError(b, name)
+	}
+	return data.Bytes(), b.convertError(ctx, "read", name, err)
+}
+
+func (b *bucket) List(ctx context.Context, directory string) (names []string, err error) {
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(directory)})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, b.convertError(ctx, "list", directory, err)
+		}
+		for _, object := range page.Contents {
+			names = append(names, strings.TrimPrefix(aws.ToString(object.Key), b.prefix))
+		}
+	}
+	return names, nil
+}
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+	return b.convertError(ctx, "delete", name, err)
+}

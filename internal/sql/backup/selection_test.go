@@ -1,0 +1,90 @@
+package backup_test
+
+import (
+	"testing"
+
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+)
+
+const createShop = `CREATE ROLE clerk; CREATE SCHEMA sales;
+	CREATE TYPE mood AS ENUM ('sad', 'glad', '''16384''::regclass'); CREATE DOMAIN quantity AS int CHECK (VALUE > 0);
+	CREATE TYPE line AS (amount quantity, moods mood[]); CREATE SEQUENCE tickets;
+	CREATE FUNCTION twice(q quantity) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * q;
+	CREATE TABLE sales.users (region text, id serial, name text UNIQUE, PRIMARY KEY (region, id))
+		WITH (locality = 'regional_by_row', region_column = 'region');
+	CREATE TABLE sales.orders (region text, id int, ticket int DEFAULT nextval('tickets'), feeling mood DEFAULT 'glad', item line,
+		size int CHECK (twice(size) < 100), PRIMARY KEY (region, id), FOREIGN KEY (region, id) REFERENCES sales.users)
+		WITH (locality = 'regional_by_row', region_column = 'region', colocate_with = 'sales.users');
+	CREATE INDEX by_feeling ON sales.orders (feeling); GRANT SELECT ON sales.orders TO clerk;
+	CREATE VIEW report AS SELECT name, feeling FROM sales.users JOIN sales.orders USING (region, id);
+	INSERT INTO sales.users (region, name) VALUES ('us-east', 'a'), ('us-west', 'b');
+	INSERT INTO sales.orders (region, id, item, size) SELECT region, id, (3, '{sad}')::line, 5 FROM sales.users`
+
+var orderChecks = []string{
+	"SELECT count(*) = 2 AND bool_and((item).moods = '{sad}') FROM sales.orders WHERE feeling = 'glad'",
+	"SELECT has_table_privilege('clerk', 'sales.orders', 'SELECT')",
+	"SELECT enum_last(NULL::mood)::text = '''16384''::regclass'",
+	"UPDATE sales.orders SET ticket = DEFAULT, size = 6 WHERE region = 'us-east' RETURNING ticket > 2",
+}
+
+func TestDatabaseIsRestoredBesideItsOriginal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, location := servertest.Start(t, twoRegions), newLocation(t)
+		original := cluster.Connect(1)
+		servertest.Execute(t, original, createShop)
+		testutil.RequireNoError(t, backUpTo(t, original, location))
+		servertest.Execute(t, original, "DELETE FROM sales.orders")
+		expectMessage(t, restoreFrom(t, original, location, &jobspb.Selection{Database: "defaultdb"}), `database "defaultdb" already has`)
+		expectMessage(t, restoreFrom(t, original, location, &jobspb.Selection{Database: "absent"}), `no database "absent"`)
+		testutil.RequireNoError(t, restoreFrom(t, original, location, &jobspb.Selection{Database: "defaultdb", Into: "copy"}))
+		expectTrue(t, original, "SELECT count(*) = 0 FROM report")
+		servertest.Execute(t, original, "DROP SCHEMA sales CASCADE; DROP SCHEMA public CASCADE")
+
+		restored := connectToDatabase(t, cluster, "copy")
+		expectTrue(t, restored, orderChecks...)
+		expectTrue(t, restored, "SELECT count(*) = 2 FROM report", "INSERT INTO sales.users (region) VALUES ('us-east') RETURNING id > 2")
+		for statement, code := range map[string]string{
+			"DELETE FROM sales.users": "23503", "UPDATE sales.orders SET size = 50": "23514", "DROP TYPE mood": "2BP01", "DROP SEQUENCE tickets": "2BP01",
+		} {
+			_, err := restored.Exec(t.Context(), statement)
+			testutil.ExpectError(t, err, code)
+		}
+	})
+}
+
+func TestTableIsRestoredIntoARunningCluster(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, twoRegions).Connect(1), newLocation(t)
+		servertest.Execute(t, source, createShop+"; CREATE TABLE audit (relation regclass)")
+		testutil.RequireNoError(t, backUpTo(t, source, location))
+		selectTables := func(into string, tables ...string) *jobspb.Selection {
+			return &jobspb.Selection{Database: "defaultdb", Tables: tables, Into: into}
+		}
+		servertest.Execute(t, source, "UPDATE sales.orders SET feeling = 'sad'; CREATE SCHEMA rescue")
+		servertest.Execute(t, source, "ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad'")
+		expectMessage(t, restoreFrom(t, source, location, selectTables("", "sales.orders")), "already has one of its names")
+		expectMessage(t, restoreFrom(t, source, location, selectTables("absent", "sales.orders")), `needs the schema "absent"`)
+		expectMessage(t, restoreFrom(t, source, location, selectTables("", "orders")), "has no table orders")
+		expectMessage(t, restoreFrom(t, source, location, selectTables("rescue", "audit")), "holds OIDs")
+		testutil.RequireNoError(t, restoreFrom(t, source, location, selectTables("rescue", "sales.orders", "sales.users")))
+		servertest.Execute(t, source, "UPDATE sales.orders o SET feeling = r.feeling FROM rescue.orders r WHERE (o.region, o.id) = (r.region, r.id)")
+		servertest.Execute(t, source, "UPDATE rescue.orders SET feeling = 'calm'; INSERT INTO rescue.users (region) VALUES ('us-west')")
+		_, err := source.Exec(t.Context(), "DELETE FROM rescue.users")
+		testutil.ExpectError(t, err, "23503")
+		servertest.Execute(t, source, "DROP SCHEMA rescue CASCADE")
+		expectTrue(t, source, orderChecks...)
+
+		// The other cluster has other objects under the backup's OIDs.
+		other := servertest.Start(t, threeRegions).Connect(3)
+		servertest.Execute(t, other, "CREATE TYPE mood AS ENUM ('glad', 'sad'); CREATE TABLE kept AS SELECT 1 AS id; CREATE SCHEMA sales")
+		expectMessage(t, restoreFrom(t, other, location, selectTables("", "sales.orders")), `needs the role "clerk"`)
+		servertest.Execute(t, other, "CREATE ROLE clerk")
+		expectMessage(t, restoreFrom(t, other, location, selectTables("", "sales.orders")), `"mood" of the cluster differs`)
+		servertest.Execute(t, other, "DROP TYPE mood")
+		testutil.RequireNoError(t, restoreFrom(t, other, location, selectTables("", "defaultdb.sales.orders")))
+		expectTrue(t, other, orderChecks...)
+		expectTrue(t, other, "SELECT count(*) = 1 FROM kept", "SELECT to_regclass('sales.users') IS NULL")
+	})
+}
