@@ -16,6 +16,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"regionsql/internal/clusterversion"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 )
 
 // jsonFiles lists the files that import encoding/json, each with the stored documents that it encodes.
@@ -40,6 +42,7 @@ var temporaryTypes = []string{"sql/types.UntypedRow", "kv/txn.spilledEntry", "kv
 
 // The categories of an entryKey.
 const (
+	bytesCategory    = "bytes"
 	codecCategory    = "codec"
 	constantCategory = "constant"
 	jsonCategory     = "json"
@@ -77,6 +80,7 @@ func (d *describer) describeFormats(version clusterversion.Version, released ent
 	}
 	d.describeConstants(described, reached)
 	describeProtobufFiles(described)
+	describeRowFormats(described)
 	if released == nil {
 		released = described
 	}
@@ -173,6 +177,20 @@ func (d *describer) describeConstants(described entries, reached map[string]refl
 }
 
 func getPackagePath(typeName string) string { return typeName[:strings.Index(typeName, ".")] }
+
+// describeRowFormats adds the encodings of package kv that have no Code method.
+func describeRowFormats(described entries) {
+	key := kv.AppendIndexPrefix(nil, kv.Partition{Home: 1, Class: 2}, 3, 4)
+	row := kv.NewRow(nil).AppendInt(1, -5).AppendBytes(2, []byte("a"))
+	write := &protocol.Write{Key: append(slices.Clone(key), 6, 7), Changed: kv.ColumnID(2).Set(), Value: row}
+	for name, data := range map[string][]byte{
+		"key": key, "routingKey": kv.AppendRoutingKey(nil, write.Key), "row": row,
+		"delta": kv.NewRow(nil).AppendAssignment(1, row).AppendAssignment(2, row).AppendAssignment(3, row).AppendInt(4, 8),
+		"chunk": protocol.AppendToChunk(nil, key, write),
+	} {
+		described[entryKey{bytesCategory, "kv." + name, ""}] = fmt.Sprintf("%x", data)
+	}
+}
 
 func describeProtobufFiles(described entries) {
 	for file := range protoregistry.GlobalFiles.RangeFiles {

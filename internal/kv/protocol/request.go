@@ -85,12 +85,6 @@ const (
 	Dependent
 )
 
-// These are set in the encoded mode of a prepare whose Dependent or Receipt follows.
-const (
-	hasDependentFlag PrepareMode = 1 << 7
-	hasReceiptFlag   PrepareMode = 1 << 6
-)
-
 // IsDecidedByParticipants reports whether a logged attempt's outcome depends on the logs of Participants.
 func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m == Dependent }
 
@@ -130,48 +124,26 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
-	r.CodeStored(c)
-	for i := range r.Reads {
-		r.Reads[i].codeScope(c)
+	codec.Uint(c, &r.Group)
+	r.Txn.Code(c)
+	codec.Uint(c, &r.Attempt)
+	codec.Uint(c, &r.Mode)
+	codec.Slice(c, &r.Participants, codec.Uint)
+	codec.Uint(c, &r.Dependent)
+	hasReceipt := r.Receipt != nil
+	if codec.Bool(c, &hasReceipt); hasReceipt {
+		codec.Pointer(c, &r.Receipt)
+	} else if c.Decoding() {
+		r.Receipt = nil
 	}
+	codec.Int(c, &r.ValidThrough)
+	codec.Messages(c, &r.Reads)
+	codec.Messages(c, &r.Writes)
 	codec.Slice(c, &r.AbsentKeys, codec.Bytes)
 	codec.Messages(c, &r.RequiredLocks)
 	r.Priority.Code(c)
 	codec.Bool(c, &r.IsSkippable)
 	codec.Bool(c, &r.HasDeferredHolds)
-}
-
-// CodeStored codes the fields that a checkpoint holds.
-func (r *PrepareRequest) CodeStored(c *codec.Codec) {
-	codec.Uint(c, &r.Group)
-	r.CodeIdentity(c)
-	codec.Int(c, &r.ValidThrough)
-	codec.Slice(c, &r.Reads, CodeStoredRead)
-	codec.Messages(c, &r.Writes)
-}
-
-// CodeIdentity codes the fields that name the attempt and say what decides it.
-func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
-	r.Txn.Code(c)
-	codec.Uint(c, &r.Attempt)
-	mode := r.Mode
-	if r.Dependent != 0 {
-		mode |= hasDependentFlag
-	}
-	if r.Receipt != nil {
-		mode |= hasReceiptFlag
-	}
-	codec.Uint(c, &mode)
-	if c.Decoding() {
-		r.Mode, r.Dependent, r.Receipt = mode&^(hasDependentFlag|hasReceiptFlag), 0, nil
-	}
-	if mode&hasReceiptFlag != 0 {
-		codec.Pointer(c, &r.Receipt)
-	}
-	if mode&hasDependentFlag != 0 {
-		codec.Uint(c, &r.Dependent)
-	}
-	codec.Slice(c, &r.Participants, codec.Uint)
 }
 
 // QueryRequest asks what became of a OnePhase or Parallel attempt. The leader answers Aborted only

@@ -119,21 +119,12 @@ type Read struct {
 
 // Code implements codec.Message.
 func (r *Read) Code(c *codec.Codec) {
-	CodeStoredRead(c, r)
-	r.codeScope(c)
-}
-
-func (r *Read) codeScope(c *codec.Codec) {
-	codec.Bool(c, &r.IsSparse)
-	codec.String(c, &r.Predicate)
-}
-
-// CodeStoredRead codes r as a read of its whole span, which is what a new leader locks.
-func CodeStoredRead(c *codec.Codec, r *Read) {
 	r.Span.Code(c)
 	codeColumns(c, &r.Columns)
 	codec.Int(c, &r.Timestamp)
 	codec.Bool(c, &r.Locked)
+	codec.Bool(c, &r.IsSparse)
+	codec.String(c, &r.Predicate)
 }
 
 // WriteKind says how a write changes its row.

@@ -5,16 +5,64 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
+
+// This file defines how attempts are stored. It is independent of the encoding of protocol.PrepareRequest.
 
 // GetKind and Code give the encoding of an attempt in checkpoints, and in logs of format version 1.
 func (*attempt) GetKind() replica.CommandKind { return replica.KindPrepareV1 }
 
 func (a *attempt) Code(c *codec.Codec) {
-	a.CodeStored(c)
+	codec.Uint(c, &a.Group)
+	codeIdentity(c, &a.PrepareRequest)
+	codec.Int(c, &a.ValidThrough)
+	codec.Slice(c, &a.Reads, codeStoredRead)
+	codec.Messages(c, &a.Writes)
 	codec.Int(c, &a.timestamp)
+}
+
+// These are set in the stored mode of an attempt whose Dependent or Receipt follows. Earlier releases stored neither.
+const (
+	hasDependentFlag protocol.PrepareMode = 1 << 7
+	hasReceiptFlag   protocol.PrepareMode = 1 << 6
+)
+
+// codeIdentity codes the fields that name the attempt and say what decides it.
+func codeIdentity(c *codec.Codec, r *protocol.PrepareRequest) {
+	r.Txn.Code(c)
+	codec.Uint(c, &r.Attempt)
+	mode := r.Mode
+	if r.Dependent != 0 {
+		mode |= hasDependentFlag
+	}
+	if r.Receipt != nil {
+		mode |= hasReceiptFlag
+	}
+	codec.Uint(c, &mode)
+	if c.Decoding() {
+		r.Mode, r.Dependent, r.Receipt = mode&^(hasDependentFlag|hasReceiptFlag), 0, nil
+	}
+	if mode&hasReceiptFlag != 0 {
+		codec.Pointer(c, &r.Receipt)
+	}
+	if mode&hasDependentFlag != 0 {
+		codec.Uint(c, &r.Dependent)
+	}
+	codec.Slice(c, &r.Participants, codec.Uint)
+}
+
+// codeStoredRead codes r as a read of its whole span, which is what a new leader locks.
+func codeStoredRead(c *codec.Codec, r *protocol.Read) {
+	r.Span.Code(c)
+	columns := int64(r.Columns) // kv.AllColumns then takes one byte.
+	if codec.Int(c, &columns); c.Decoding() {
+		r.Columns = kv.ColumnSet(columns)
+	}
+	codec.Int(c, &r.Timestamp)
+	codec.Bool(c, &r.Locked)
 }
 
 // prepareCommand logs an attempt. Every replica applies its changes, but only a leader uses its locks: the
@@ -24,7 +72,7 @@ type prepareCommand attempt
 func (*prepareCommand) GetKind() replica.CommandKind { return replica.KindPrepare }
 
 func (p *prepareCommand) Code(c *codec.Codec) {
-	p.CodeIdentity(c)
+	codeIdentity(c, &p.PrepareRequest)
 	codec.Int(c, &p.timestamp)
 	codec.Slice(c, &p.Writes, protocol.CodeWithoutHold)
 	// A one-phase attempt ends when it is applied.
@@ -46,7 +94,7 @@ func (p *prepareCommand) Code(c *codec.Codec) {
 type attemptLocks attempt
 
 func (l *attemptLocks) Code(c *codec.Codec) {
-	codec.Slice(c, &l.Reads, protocol.CodeStoredRead)
+	codec.Slice(c, &l.Reads, codeStoredRead)
 	for i := range l.Writes {
 		if l.Writes[i].Kind == protocol.Add {
 			codec.Pointer(c, &l.Writes[i].Hold)
