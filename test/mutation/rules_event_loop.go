@@ -9,10 +9,10 @@ var eventLoopMutations = []mutation{
 		"l.ready.getLength(), 1)", "l.ready.getLength(), 0)"},
 	{"transport/socket", "TestBatchedWritesArriveCompleteAndInOrder", "transport/socket/batched.go",
 		"c.err != nil || len(remainder) == 0", "len(remainder) >= 0"},
-	{"storage/wal", "TestRefusedAsynchronousSyncIsMadeSynchronously", "storage/wal/async_linux.go",
+	{"storage/wal", "TestRefusedDirectWriteIsMadeSynchronously", "storage/wal/direct_linux.go",
 		"return errNotSubmitted", "return nil"},
-	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/async_linux.go",
+	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/direct_linux.go",
 		"case done.result < 0:", "case false:"},
-	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/async_linux.go",
+	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/direct_linux.go",
 		"errno == 0 && count == 0", "false"},
 }

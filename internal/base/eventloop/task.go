@@ -162,17 +162,6 @@ func IsInTurn() bool {
 	return t != nil && !t.isDetached
 }
 
-// HasQueuedTasks reports whether other tasks wait for the calling task's loop. It is false outside a task.
-func HasQueuedTasks() bool {
-	t := getCurrentTask()
-	if t == nil {
-		return false
-	}
-	t.loop.mutex.Lock()
-	defer t.loop.mutex.Unlock()
-	return t.loop.countQueuedLocked() > 0
-}
-
 // YieldOutsideLoop lets the goroutines that are ready now run first, so that the caller can batch their work.
 // It does nothing in a task, which already runs after the tasks that became ready before it.
 func YieldOutsideLoop() {

@@ -146,8 +146,12 @@ func (l *Log) startSegment() error {
 	if err := file.SyncData(); err != nil {
 		return err
 	}
-	if err := errors.Join(fs.Rename(path, l.getPath(l.nextSequence, segmentSuffix)), l.directory.Sync()); err != nil {
+	segmentPath := l.getPath(l.nextSequence, segmentSuffix)
+	if err := errors.Join(fs.Rename(path, segmentPath), l.directory.Sync()); err != nil {
 		return err
+	}
+	if l.direct != nil {
+		l.direct.openSegment(segmentPath, file.Fd())
 	}
 
 	l.mu.Lock()

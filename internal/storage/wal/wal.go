@@ -1,6 +1,6 @@
 // Package wal is a write-ahead log of checksummed frames in recycled, zero-filled segment files.
 //
-// A frame is atomic and costs one write and one fdatasync, so the caller commits in groups by
+// A frame is atomic and costs one write and one sync, so the caller commits in groups by
 // putting all the records that are waiting into one frame.
 package wal
 
@@ -29,7 +29,7 @@ const (
 // ErrCorrupt reports that frames which had been synced are damaged or missing.
 var ErrCorrupt = errors.New("wal: log is corrupt")
 
-var errNotSubmitted = errors.New("wal: the kernel refused an asynchronous sync")
+var errNotSubmitted = errors.New("wal: the kernel refused a direct write")
 
 // Options locates a log.
 type Options struct {
@@ -49,9 +49,9 @@ type Log struct {
 
 	// Owned by the goroutine that appends.
 	file         vfs.File
-	endFile      vfs.File     // nil until the first RecordEnd
-	syncer       *asyncSyncer // nil if syncs block a thread
-	openSegment  uint64       // first sequence of file
+	endFile      vfs.File      // nil until the first RecordEnd
+	direct       *directWriter // nil if syncs block a thread
+	openSegment  uint64        // first sequence of file
 	salt         uint32
 	offset       int64
 	nextSequence uint64
@@ -77,11 +77,11 @@ func Open(options Options, replay ReplayFunc) (*Log, error) {
 	if err := l.openDirectory(); err != nil {
 		return nil, err
 	}
+	if options.Scheduler != nil {
+		l.direct, _ = newDirectWriter(options.Scheduler) // A sandbox may forbid asynchronous I/O.
+	}
 	if err := l.recoverSegments(replay); err != nil {
 		return nil, errors.Join(err, l.Close())
-	}
-	if options.Scheduler != nil {
-		l.syncer, _ = newAsyncSyncer(options.Scheduler) // A sandbox may forbid asynchronous I/O.
 	}
 	return l, nil
 }
@@ -172,10 +172,7 @@ func (l *Log) writeFrame(payload []byte) error {
 	if cap(frame) <= maxRetainedBufferSize {
 		l.buffer = frame
 	}
-	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
-		return err
-	}
-	if err := l.syncFile(); err != nil {
+	if err := l.storeFrame(frame); err != nil {
 		return err
 	}
 	l.lastPosition = Position{l.nextSequence, l.openSegment, uint32(l.offset), uint32(len(payload))}
@@ -184,15 +181,21 @@ func (l *Log) writeFrame(payload []byte) error {
 	return nil
 }
 
-// syncFile prefers the kernel's thread, which takes less CPU time than a goroutine. But that thread is bound to the
-// caller's processor, where it would wait for the other tasks (journal/design/tail-latency.md).
-func (l *Log) syncFile() error {
-	if l.syncer != nil && !eventloop.HasQueuedTasks() {
-		if err := l.syncer.syncData(l.file.Fd()); err != errNotSubmitted {
+// storeFrame makes frame durable at l.offset.
+func (l *Log) storeFrame(frame []byte) error {
+	if l.direct != nil {
+		// An empty write makes no system call, but has the faults that Options.FS injects.
+		if _, err := l.file.WriteAt(nil, l.offset); err != nil {
+			return err
+		}
+		if err := l.direct.writeFrame(frame, l.offset); err != errNotSubmitted {
 			return err
 		}
 	}
 	eventloop.Detach()
+	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
+		return err
+	}
 	return l.file.SyncData()
 }
 
@@ -202,8 +205,8 @@ func (l *Log) GetLastSequence() uint64 { return l.nextSequence - 1 }
 // Close releases the log's files.
 func (l *Log) Close() error {
 	err := l.directory.Close()
-	if l.syncer != nil {
-		err = errors.Join(err, l.syncer.close())
+	if l.direct != nil {
+		err = errors.Join(err, l.direct.close())
 	}
 	for _, file := range []vfs.File{l.file, l.endFile} {
 		if file != nil {
