@@ -117,6 +117,7 @@ const (
 	maxUnappliedSize       = 128 << 20
 	maxPausedUnappliedSize = 8 << 20 // while Standby.IsApplyPaused
 	maxUnsyncedSize        = 128 << 20
+	maxPostponedSize       = 128 << 10
 	// Up to this much is applied on the goroutine that learned of the commit, which saves a wake-up.
 	maxInlineApplySize = 128 << 10
 )

@@ -226,6 +226,18 @@ func (l *leadership) hasLeaseHolders() bool {
 	return l.holdsLease(&l.removedFollowers)
 }
 
+// awaitsFollowerQuorum reports whether the holders that are not late are a majority of the voters. Entries wait for their
+// syncs anyway, so the leader's own sync would release none sooner.
+func (l *leadership) awaitsFollowerQuorum() bool {
+	voters, holderCount := l.member.log.getVoters(), 0
+	for _, id := range voters {
+		if f := l.followers[id]; f != nil && l.holdsLease(f) && l.getLateness(f) <= 0 {
+			holderCount++
+		}
+	}
+	return 2*holderCount > len(voters)
+}
+
 // removeFollower forgets a member that has left the group, except for its lease.
 func (l *leadership) removeFollower(id uint64) {
 	l.removedFollowers.lease.expiry = max(l.removedFollowers.lease.expiry, l.getFollower(id).lease.expiry)

@@ -84,6 +84,29 @@ func TestS26UnreachableHolderStallsWritesOnceUntilItsLeaseEnds(t *testing.T) {
 	})
 }
 
+func TestLeaderSyncsOncePerTickWhileAQuorumHoldsLeases(t *testing.T) {
+	runLeaseCluster(t, maxClockOffset, func(t *testing.T, c *cluster, _ *leaseReader) {
+		const duration = time.Second
+		leader := &c.nodes[1].marker.sequence
+		initialSequence := leader.Load()
+		if stalls := c.measureWrites(duration); len(stalls) > 0 {
+			t.Errorf("got the stalls %v, expected none", stalls)
+		}
+		expectedCount := uint64(duration / tickInterval)
+		if syncCount := leader.Load() - initialSequence; syncCount < expectedCount-1 || syncCount > expectedCount+5 {
+			t.Errorf("the leader synced %d times, expected about %d", syncCount, expectedCount)
+		}
+		c.nodes[3].syncDelay.Store(int64(time.Second))
+		for range 3 {
+			startedAt := time.Now()
+			if c.write(regionalGroup, 1, 10); time.Since(startedAt) > 110*time.Millisecond {
+				t.Errorf("a write took %v with a stalled holder, expected at most 110 ms", time.Since(startedAt))
+			}
+		}
+		c.nodes[3].syncDelay.Store(0)
+	})
+}
+
 func TestS26SlowFollowerLosesItsLease(t *testing.T) {
 	faults := map[string]func(*cluster){
 		"disk": func(c *cluster) { c.nodes[3].syncDelay.Store(int64(60 * time.Millisecond)) },

@@ -207,6 +207,9 @@ func (l *leadership) propose(data []byte, closed hlc.Timestamp) {
 	if !l.isServing() {
 		return
 	}
+	if l.member.log.committedIndex < l.lastIndex {
+		l.member.manager.writer.postponedSize = 0 // A slow holder counts as late only once the entry has committed without it.
+	}
 	if len(data) > 0 {
 		if len(data) > MaxEntrySize || l.member.node.Propose(data) != nil {
 			l.stepDown(fmt.Sprintf("an entry of %d bytes was refused; the limit is %d", len(data), MaxEntrySize))

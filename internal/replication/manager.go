@@ -205,6 +205,7 @@ func (m *Manager) runTicker() {
 		}
 		current := tick{previous: previous, now: m.now, grid: m.grid}
 		previous = m.now
+		m.writer.postponedSize = 0
 		m.detectDiskStall(current)
 		m.detectRegionPartition()
 		m.maybeRaiseCeiling()

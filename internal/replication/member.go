@@ -237,7 +237,11 @@ func (m *member) appendToLog(request *raftpb.Message) {
 			m.manager.observeGlobalEntry(entry.Data) // The entry's frame then has a ceiling above it (S24).
 		}
 	}
-	if raft.MustSync(m.log.hardState, previous, len(request.Entries)) {
+	switch l := m.leadership; {
+	case !raft.MustSync(m.log.hardState, previous, len(request.Entries)):
+	case l != nil && l.term == m.log.hardState.Term && l.awaitsFollowerQuorum():
+		m.manager.postponeEntries(m.log, request.Entries)
+	default:
 		m.manager.writeEntries(m.log, request.Entries)
 	}
 	for i := range request.Responses {

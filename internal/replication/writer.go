@@ -17,10 +17,12 @@ type logWriter struct {
 	log  *wal.Log
 	wake *eventloop.Signal
 	// pending holds the records of frame pendingSequence.
-	pending           []byte
-	pendingSequence   uint64
-	durableSequence   uint64
-	isWriting         bool
+	pending         []byte
+	pendingSequence uint64
+	durableSequence uint64
+	isWriting       bool
+	// postponedSize is the part of pending that no commit waits for. It starts no write before the next tick.
+	postponedSize     int
 	lastWriteDuration time.Duration
 	stallsAt          time.Duration // zero unless a frame is being written
 	deferred          []deferredMessage
@@ -46,7 +48,7 @@ func (w *logWriter) addRecord(r record) uint64 {
 
 func (w *logWriter) isBacklogged() bool { return len(w.pending) > maxUnsyncedSize }
 
-func (w *logWriter) hasWork() bool { return len(w.pending) > 0 || len(w.waiters) > 0 }
+func (w *logWriter) hasWork() bool { return len(w.pending) > w.postponedSize || len(w.waiters) > 0 }
 
 func (w *logWriter) startWrite() {
 	if !w.isWriting && w.hasWork() {
@@ -64,6 +66,15 @@ func (m *Manager) writeEntries(log *raftLog, entries []raftpb.Entry) {
 	log.requiredSequence = m.writer.addRecord(r)
 	r.entries = nil
 	m.writer.hasOnlyCopy = m.writer.hasOnlyCopy || log.isOnlyVoter()
+}
+
+// postponeEntries is writeEntries for entries that commit without this node's disk.
+func (m *Manager) postponeEntries(log *raftLog, entries []raftpb.Entry) {
+	w := &m.writer
+	previousSize := len(w.pending)
+	if m.writeEntries(log, entries); len(w.pending) <= maxPostponedSize {
+		w.postponedSize += len(w.pending) - previousSize
+	}
 }
 
 // resetLog replaces a group's persistent state by a log without entries.
@@ -103,6 +114,7 @@ func (m *Manager) runWriter() {
 		hasOnlyCopy := w.hasOnlyCopy
 		frame, w.pending, w.waiters, w.hasOnlyCopy = w.pending, frame[:0], nil, false
 		w.pendingSequence++
+		w.postponedSize = 0
 		w.stallsAt = m.now + diskStallTimeout
 		m.mu.Unlock()
 
