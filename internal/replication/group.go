@@ -174,7 +174,7 @@ func (g *Group) advance() {
 	if l := g.getLeadership(); l != nil {
 		l.grantFollowerLeases()
 	}
-	if g.isShipmentDue || !g.pacesShipments() {
+	if g.isShipmentDue && g.feed.GetLastIndex() >= g.shipmentIndex || !g.pacesShipments() {
 		g.isShipmentDue = false
 		g.publisher.Ship(g.pacesShipments())
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -40,5 +41,38 @@ func TestEachReadReplicaGetsShipmentsAtTheIntervalThatItNeeds(t *testing.T) {
 		c.write(regionalGroup, 1, 10)
 		time.Sleep(wanRoundTrip)
 		expectInterval(5, writeCloseInterval)
+
+		c.getMachine(4, regionalGroup).group.NoteRead()
+		c.nodes[1].isBusy.Store(true)
+		time.Sleep(wanRoundTrip)
+		expectInterval(4, busyReadCloseInterval)
+	})
+}
+
+func TestShipmentCarriesTheClosedTimestampOfItsOwnBatch(t *testing.T) {
+	runCluster(t, 1, []int{3, 1}, func(t *testing.T, c *cluster) {
+		const syncDelay, pollInterval = time.Millisecond, 100 * time.Microsecond
+		c.createGroup(regionalGroup, threeVoters, 4)
+		c.write(regionalGroup, 1, 10)
+		for _, n := range c.nodes {
+			n.syncDelay.Store(int64(syncDelay))
+			n.isBusy.Store(true)
+		}
+		replica, leader := c.getMachine(4, regionalGroup), c.getMachine(1, regionalGroup)
+		replica.group.NoteRead()
+		var writers sync.WaitGroup
+		for range 1000 {
+			writers.Go(func() { leader.write(10, time.Second) })
+			time.Sleep(time.Millisecond)
+		}
+		lowestLag := time.Hour
+		for range 2 * busyReadCloseInterval / pollInterval {
+			lowestLag = min(lowestLag, replica.getClosedLag())
+			time.Sleep(pollInterval)
+		}
+		writers.Wait()
+		if expected := wanRoundTrip/2 + 3*syncDelay; lowestLag > expected {
+			t.Errorf("the lowest lag is %v, expected at most %v", lowestLag, expected)
+		}
 	})
 }

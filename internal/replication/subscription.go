@@ -41,7 +41,9 @@ type shippingState struct {
 	subscriber shipping.Subscriber
 	pacer      shipping.Pacer
 
+	// While isShipmentDue is set, a regional leader ships once its feed reaches shipmentIndex.
 	isShipmentDue bool
+	shipmentIndex uint64
 	// activeUntil follows a write, and readUntil a fresh read on this replica or on one that it feeds.
 	activeUntil, readUntil time.Duration
 	// fedByWitnessUntil follows a shipment to this node's witness that has left the replica current.
@@ -71,12 +73,23 @@ func (g *Group) getShipmentHeader() shipping.Header {
 
 func (g *Group) getShipmentInterval(hasReaders, isWitness bool) time.Duration {
 	switch now := g.manager.now; {
+	case hasReaders && now < g.activeUntil && g.manager.config.IsBusy():
+		return busyReadCloseInterval
 	case hasReaders:
 		return readCloseInterval
 	case now < g.activeUntil || isWitness && int64(now) < g.exportAwaitedUntil.Load():
 		return writeCloseInterval
 	}
 	return idleCloseInterval
+}
+
+// scheduleShipment lets a shipment wait for the entry at index, so that it carries the newest closed timestamp. If the
+// previous one still waits, both leave at once with the entries that have committed.
+func (g *Group) scheduleShipment(index uint64) {
+	if g.isShipmentDue {
+		index = 0
+	}
+	g.isShipmentDue, g.shipmentIndex = true, index
 }
 
 // pacesShipments is true of a regional leader. The input of any other replica is already paced.
