@@ -372,7 +372,8 @@ func (b *batch) endMutation(err error) error {
 	if err == nil {
 		return b.flush()
 	}
-	if code := pgerror.GetCode(err); pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) {
+	if code := pgerror.GetCode(err); pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
+		pgerrcode.IsPLpgSQLError(code) {
 		if earlier := b.lockKeys(); earlier != nil {
 			return earlier
 		}

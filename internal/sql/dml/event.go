@@ -67,6 +67,8 @@ type eventQueue struct {
 	// hasRunStatements is set once a nested statement may have changed rows.
 	hasRunStatements bool
 	changeSets       []*changeSet
+	// deferred has the deferred triggers of the next round. They precede those that its events cause.
+	deferred []exec.DeferredTrigger
 }
 
 // keyActivity is what the execution has done to one foreign key so far.
@@ -84,7 +86,7 @@ func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
 		if q.execution, q.maxWindowEvents = execution, 0; q.pending.count > 0 { // The previous execution has failed.
 			q.pending = eventList{}
 		}
-		q.hasRunStatements, q.changeSets, s.Writes = false, nil, q
+		q.hasRunStatements, q.changeSets, q.deferred, s.Writes = false, nil, nil, q
 		q.parents.reset()
 		clear(q.activity)
 	}
@@ -175,10 +177,12 @@ func (q *eventQueue) addEvent(owner *rowWriter, kind *eventKind, values []types.
 // runEvents runs rounds until no event is left and all parents are verified.
 func (q *eventQueue) runEvents() error {
 	for {
-		for q.cycle = (moveCycle{}); q.pending.count > 0; q.cycle.roundCount++ {
-			round := q.pending
-			q.pending = eventList{}
-			if err := q.runRound(&round); err != nil {
+		for q.cycle = (moveCycle{}); q.pending.count+len(q.deferred) > 0; q.cycle.roundCount++ {
+			round, deferred := q.pending, q.deferred
+			q.pending, q.deferred = eventList{}, nil
+			if err := deferTriggers(q.state.Context, deferred); err != nil {
+				return err
+			} else if err := q.runRound(&round); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -59,4 +60,14 @@ func (b *batch) hasWrittenInOtherHome(index *indexRule) (hasWritten bool) {
 		return !hasWritten
 	})
 	return hasWritten
+}
+
+// isChangedByNestedStatement reports whether the locked row at primaryKey differs from the one that the statement sees.
+func (b *batch) isChangedByNestedStatement(primaryKey []byte) (bool, error) {
+	if !b.state.Txn.HasWritten(primaryKey, kv.AllColumns) {
+		return false, nil
+	}
+	initial := make([]kv.Row, 1)
+	err := b.state.Txn.Get(b.state.Ctx, [][]byte{slices.Clone(primaryKey)}, kv.ReadOptions{Lock: kv.LockWait}, initial)
+	return !bytes.Equal(initial[0], b.getEntry(primaryKey).stored), err
 }

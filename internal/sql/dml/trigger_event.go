@@ -140,7 +140,13 @@ func (q *eventQueue) addTransitionRows(set *triggerSet, values []types.Value) (e
 func (q *eventQueue) addTriggerEvents(w *rowWriter, change *rowChange, triggers []*trigger, values []types.Value) error {
 	for _, t := range triggers {
 		isEnabled, err := t.isEnabled(q.state, change.oldRow, change.newRow)
-		if isEnabled && err == nil {
+		switch {
+		case !isEnabled || err != nil:
+		case q.state.ConstraintModes.IsTriggerDeferred(t.Trigger):
+			oldRow, newRow := t.set.splitRows(values)
+			q.deferred = append(q.deferred, exec.DeferredTrigger{Table: w.table.OID, Trigger: t.OID, Event: t.set.event, Old: oldRow, New: newRow})
+			err = q.state.Reserve(deferredTriggerBytes + types.MeasureValues(values))
+		default:
 			err = q.addEvent(w, &t.kind, values)
 		}
 		if err != nil {
@@ -157,15 +163,11 @@ func newOptionalRecord(rowType types.Type, values []types.Value) types.Value {
 	return types.NewRecord(rowType.Record.Fields, values)
 }
 
-// fireTrigger runs e, or defers it.
 func (q *eventQueue) fireTrigger(e *event) error {
 	s, t := q.state, e.trigger
 	call := exec.TriggerCall{Event: t.set.event}
 	if t.IsRowLevel {
 		oldRow, newRow := t.set.splitRows(e.values)
-		if s.ConstraintModes.IsTriggerDeferred(t.Trigger) {
-			return deferTrigger(s.Context, exec.DeferredTrigger{Table: t.set.writer.table.OID, Trigger: t.OID, Event: call.Event, Old: oldRow, New: newRow})
-		}
 		call.Old, call.New = newOptionalRecord(t.set.rowType, oldRow), newOptionalRecord(t.set.rowType, newRow)
 	} else if e.values[1].Int() != q.changeSets[e.values[0].Int()].endCount {
 		return nil
@@ -181,15 +183,18 @@ func (q *eventQueue) fireTrigger(e *event) error {
 // deferredTriggerBytes is charged for each exec.DeferredTrigger, in addition to its values.
 const deferredTriggerBytes = 72
 
-func deferTrigger(c *exec.Context, firing exec.DeferredTrigger) error {
-	firing.TotalBytes = int64(deferredTriggerBytes + types.MeasureValues(firing.Old) + types.MeasureValues(firing.New))
-	if count := len(c.DeferredTriggers); count > 0 {
-		firing.TotalBytes += c.DeferredTriggers[count-1].TotalBytes
+// deferTriggers passes firings to the transaction.
+func deferTriggers(c *exec.Context, firings []exec.DeferredTrigger) error {
+	for _, firing := range firings {
+		firing.TotalBytes = int64(deferredTriggerBytes + types.MeasureValues(firing.Old) + types.MeasureValues(firing.New))
+		if count := len(c.DeferredTriggers); count > 0 {
+			firing.TotalBytes += c.DeferredTriggers[count-1].TotalBytes
+		}
+		if firing.TotalBytes > c.GetMemoryLimit() {
+			return pgerror.New(pgerrcode.OutOfMemory, "the rows of deferred triggers exceed the memory budget of %d bytes", c.GetMemoryLimit())
+		}
+		c.DeferredTriggers = append(c.DeferredTriggers, firing)
 	}
-	if firing.TotalBytes > c.GetMemoryLimit() {
-		return pgerror.New(pgerrcode.OutOfMemory, "the rows of deferred triggers exceed the memory budget of %d bytes", c.GetMemoryLimit())
-	}
-	c.DeferredTriggers = append(c.DeferredTriggers, firing)
 	return nil
 }
 
@@ -229,10 +234,5 @@ func FireDeferredTriggers(getEnvironment func() *plan.Environment, c *exec.Conte
 		}
 	}
 	c.DeferredTriggers = nil // Savepoints keep the former slice.
-	for _, firing := range postponed {
-		if err := deferTrigger(c, firing); err != nil {
-			return err
-		}
-	}
-	return nil
+	return deferTriggers(c, postponed)
 }

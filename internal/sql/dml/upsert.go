@@ -356,8 +356,14 @@ func (n *insertion) upsertRow(b *rowWriter, row []types.Value, origins keyOrigin
 
 func (n *insertion) updateConflictingRow(b *rowWriter, primaryKey []byte, excluded []types.Value, emit func() error) error {
 	c, s := n.conflict, b.state
-	if primaryKey == nil || b.getEntry(primaryKey).stored == nil ||
-		b.tracksRows && b.writtenRows.find(primaryKey) >= 0 {
+	isWritten := primaryKey == nil || b.getEntry(primaryKey).stored == nil || b.tracksRows && b.writtenRows.find(primaryKey) >= 0
+	if !isWritten && b.events.hasRunStatements {
+		var err error
+		if isWritten, err = b.isChangedByNestedStatement(primaryKey); err != nil {
+			return err
+		}
+	}
+	if isWritten {
 		return &pgerror.Error{Code: pgerrcode.CardinalityViolation,
 			Message: "ON CONFLICT DO UPDATE command cannot affect row a second time",
 			Hint: "Ensure that no rows proposed for insertion within the same command have duplicate " +

@@ -96,7 +96,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 // Finish implements exec.Mutation.
 func (w *writer) Finish(s *exec.State) error {
 	q := w.group.getQueue(s)
-	if q.pending.count+len(q.parents.checks)+len(q.parents.unsatisfiable) == 0 {
+	if q.pending.count+len(q.deferred)+len(q.parents.checks)+len(q.parents.unsatisfiable) == 0 {
 		return nil
 	}
 	err := q.runEvents()

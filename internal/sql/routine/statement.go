@@ -159,6 +159,9 @@ func (a *activation) runInto(command *plpgsql.Command) outcome {
 	isMutation := query != nil && query.Node.GetSelectStmt() == nil && query.Node.GetExplainStmt() == nil
 	first := firstRow{isStrict: command.IsStrict || isMutation}
 	result := a.runSource(&command.Source, first.addRow)
+	if a.rowCount = int64(first.rowCount); query != nil && result.plan != nil { // A handler of the errors below sees both.
+		a.setFound(first.rowCount > 0)
+	}
 	switch {
 	case !result.returnsRows():
 		fail(pgerrcode.SyntaxError, "INTO used with a command that cannot return data")

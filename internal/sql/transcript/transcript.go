@@ -27,6 +27,8 @@ var updatesScripts = flag.Bool("update", false, "write the actual output into th
 
 const (
 	outputPrefix = "--> "
+	// shownStatementCount is the number of statements that a failure of CompareWithPostgres prints before the failed one.
+	shownStatementCount = 4
 	// localityMacro ends a CREATE TABLE that has an integer column id. It adds a region column that
 	// spreads the rows over three regions, and the locality under test.
 	localityMacro = "$LOCALITY"
@@ -92,8 +94,8 @@ func CompareWithPostgres(t *testing.T, statements []string) {
 		expected, expectedSummary := run(reference, statement, "")
 		for name, clause := range localities {
 			if actual, summary := run(connections[name], statement, clause); summary != expectedSummary {
-				t.Fatalf("%s, statement %d, after %s: %s\nexpected:\n%s\nactual:\n%s",
-					name, i, statements[max(i-1, 0)], statement, expected, actual)
+				t.Fatalf("%s, statement %d:\n%s\nexpected:\n%s\nactual:\n%s",
+					name, i, strings.Join(statements[max(i-shownStatementCount, 0):i+1], ";\n"), expected, actual)
 			}
 		}
 	}

@@ -41,21 +41,7 @@ func drawDerivedRegionHistory(seed uint64, id int, homes []string) *history {
 	g.appendStatement(g.buildEntryInsert(0, 0))
 	g.appendStatement(g.buildAccountUpsert(g.random.IntN(2), g.random.IntN(2)))
 	h := &history{id: id, setup: g.finishTransaction(implicit)}
-	for range maxWriterCount {
-		sentAs := pick(g.random, g.protocols...)
-		if sentAs != implicit {
-			g.appendStatement(beginBlock)
-		}
-		for range 1 + g.random.IntN(3) {
-			g.appendStatement(g.drawDerivedRegionStatement())
-		}
-		if sentAs != implicit {
-			g.appendStatement(commitBlock)
-		}
-		t := g.finishTransaction(sentAs)
-		t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow)))
-		h.concurrent = append(h.concurrent, t)
-	}
+	h.concurrent = g.drawWriters(g.drawDerivedRegionStatement)
 	for item := range 2 {
 		g.appendStatement(g.buildAccountSelect(item))
 		g.appendStatement(g.buildEntrySelect(item, "entries", "item + 0")) // This reads every region.
@@ -63,6 +49,26 @@ func drawDerivedRegionHistory(seed uint64, id int, homes []string) *history {
 	}
 	h.final = g.finishTransaction(implicit)
 	return h
+}
+
+// drawWriters returns transactions of a few results of drawStatement.
+func (g *generator) drawWriters(drawStatement func() statement) (writers []*transaction) {
+	for range maxWriterCount {
+		sentAs := pick(g.random, g.protocols...)
+		if sentAs != implicit {
+			g.appendStatement(beginBlock)
+		}
+		for range 1 + g.random.IntN(3) {
+			g.appendStatement(drawStatement())
+		}
+		if sentAs != implicit {
+			g.appendStatement(commitBlock)
+		}
+		t := g.finishTransaction(sentAs)
+		t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow)))
+		writers = append(writers, t)
+	}
+	return writers
 }
 
 func (g *generator) drawDerivedRegionStatement() statement {

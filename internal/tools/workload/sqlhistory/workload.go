@@ -35,6 +35,8 @@ const (
 	// predicateDivisor does the same for the histories of predicates.go, whose ids start at firstPredicateID.
 	predicateDivisor = 4
 	firstPredicateID = 1 << 30
+	// triggerDivisor does the same for the histories of triggers.go, whose ids count down from -firstPredicateID.
+	triggerDivisor = 8
 )
 
 // changedTables gives the tables whose schemas change, for successive seeds. Some runs have none, because a
@@ -62,7 +64,7 @@ type Workload struct {
 	// homes are the values of the column region.
 	homes []string
 
-	lastHistoryID, lastPredicateID, lastSequence atomic.Int64
+	lastHistoryID, lastPredicateID, lastTriggerID, lastSequence atomic.Int64
 	// lastDerivedRegionID counts down from 0, which keeps the ids of the two kinds of history apart.
 	lastDerivedRegionID atomic.Int64
 	// answerCount counts the round trips of the histories' clients.
@@ -152,6 +154,14 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	for _, region := range w.target.Regions {
 		tickets := forkRandom()
 		tasks.Go(func() { w.insertTickets(starting, tickets, region) })
+	}
+	for range 1 + w.config.Concurrency/triggerDivisor {
+		sessions := newSessionPool(w.target, forkRandom())
+		tasks.Go(func() {
+			w.runHistories(ctx, starting, sessions, func() *history {
+				return drawTriggerHistory(w.config.Seed, -firstPredicateID-int(w.lastTriggerID.Add(1)), w.homes)
+			})
+		})
 	}
 	injectFaults()
 	running, stopWatching := context.WithCancel(ctx)
