@@ -7,6 +7,8 @@ SET statement_timeout = '50ms'
 --> SET
 DO $$ BEGIN LOOP BEGIN LOOP END LOOP; EXCEPTION WHEN query_canceled THEN NULL; END; END LOOP; END $$
 --> ERROR 57014: canceling statement due to statement timeout
+RESET statement_timeout
+--> RESET
 
 -- A validation runs as the table's owner. PostgreSQL runs it as the user of the statement.
 CREATE ROLE tenant
