@@ -6,8 +6,10 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/jsonpath"
 	"regionsql/internal/sql/regex"
+	"regionsql/internal/sql/textsearch"
 	"regionsql/internal/sql/types"
 )
 
@@ -32,10 +34,13 @@ type Context struct {
 	Cluster any
 
 	// alphabet follows the collation of the call that is running.
-	alphabet  regex.Alphabet
-	patterns  map[patternKey]*regex.Pattern
-	templates map[string][]templateItem
-	jsonPaths map[string]*jsonpath.Path
+	alphabet       regex.Alphabet
+	patterns       map[patternKey]*regex.Pattern
+	templates      map[string][]templateItem
+	jsonPaths      map[string]*jsonpath.Path
+	textQueries    map[string]*textsearch.Query
+	pollCount      uint8
+	parsedSettings map[string]types.Value
 }
 
 func (c *Context) checkCancellation() error {
@@ -43,6 +48,24 @@ func (c *Context) checkCancellation() error {
 		return nil
 	}
 	return context.Cause(c.Ctx)
+}
+
+// raiseIfCancelled ignores the first calls, so that the planner can fold a short computation.
+func (c *Context) raiseIfCancelled() {
+	if c.pollCount++; c.pollCount == 0 {
+		pgerror.Raise(c.checkCancellation())
+	}
+}
+
+// getParsedSetting returns a setting whose valid values are input for type t.
+func (c *Context) getParsedSetting(name string, t types.Type) types.Value {
+	text := pgerror.Must(c.Session.GetSetting(name))
+	value, isCached := c.parsedSettings[text]
+	if !isCached {
+		value = pgerror.Must(types.ParseText(nil, t, text))
+		storeInCache(&c.parsedSettings, text, value)
+	}
+	return value
 }
 
 // maxCacheEntries bounds each of a Context's caches of compiled patterns.

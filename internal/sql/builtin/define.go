@@ -163,6 +163,14 @@ func adaptCheckedBinary[A, B, R native](function func(A, B) (R, error)) BinaryFu
 	}
 }
 
+// adaptRaisingBinary is adaptBinary for a function that may raise an error.
+func adaptRaisingBinary[A, B, R native](function func(A, B) R) BinaryFunc {
+	return adaptCheckedBinary(func(left A, right B) (_ R, err error) {
+		defer pgerror.RecoverRaised(&err)
+		return function(left, right), nil
+	})
+}
+
 func swapArguments(binary BinaryFunc) BinaryFunc {
 	return func(c *Context, left, right Value) (Value, error) { return binary(c, right, left) }
 }

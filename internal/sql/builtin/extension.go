@@ -14,10 +14,13 @@ type Extension struct {
 
 // Extensions lists what CREATE EXTENSION installs, with the versions and comments of PostgreSQL 15.
 var Extensions = []*Extension{
+	{"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams",
+		strings.Fields("similarity word_similarity strict_word_similarity show_trgm show_limit set_limit")},
 	{"pgcrypto", "1.3", "cryptographic functions", strings.Fields(`digest hmac crypt gen_salt encrypt decrypt encrypt_iv
 		decrypt_iv gen_random_bytes gen_random_uuid armor dearmor pgp_armor_headers pgp_key_id pgp_sym_encrypt
 		pgp_sym_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_pub_decrypt
 		pgp_pub_decrypt_bytea`)},
+	{"unaccent", "1.1", "text search dictionary that removes accents", []string{"unaccent"}},
 	{"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)", strings.Fields(`uuid_nil uuid_ns_dns uuid_ns_url
 		uuid_ns_oid uuid_ns_x500 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 uuid_generate_v5`)},
 }

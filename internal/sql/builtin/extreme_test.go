@@ -89,9 +89,19 @@ func getSampleType(parameter types.Type) types.Type {
 	return parameter
 }
 
+// searchSession has only the settings of text search and pg_trgm.
+type searchSession struct{ Session }
+
+func (searchSession) GetSetting(name string) (string, error) {
+	if name == "default_text_search_config" {
+		return "english", nil
+	}
+	return "0.3", nil
+}
+
 func TestFunctionsSurviveExtremeArguments(t *testing.T) {
 	const callsPerFunction = 150
-	random, c := rand.New(rand.NewPCG(1, 0)), &Context{Ctx: context.Background()}
+	random, c := rand.New(rand.NewPCG(1, 0)), &Context{Ctx: context.Background(), Session: searchSession{}}
 	for _, declared := range append(ListFunctions(), ListOperators()...) {
 		needsSession := declared.Volatility == Volatile || len(declared.Arguments) == 0 || strings.HasPrefix(declared.Name, "current_")
 		needsRecord := slices.Contains(declared.Arguments, types.Record) || strings.Contains(declared.Name, "populate_record")

@@ -41,8 +41,8 @@ type IndexAccess struct {
 	// HasRange restricts the next key column to the values other than NULL between Lower and Upper.
 	HasRange     bool
 	Lower, Upper Bound
-	// RequiresAllTokens lets the read of an inverted index omit each row that lacks one of the listed tokens.
-	RequiresAllTokens bool
+	// Searches select the entries of an inverted index, whose one prefix is empty.
+	Searches []TokenSearch
 	// IsPoint means that each prefix is a whole key.
 	IsPoint bool
 	// IsOrdered merges the entries of all homes into key order, or its reverse with IsReverse.
@@ -69,6 +69,9 @@ func (a *IndexAccess) describe() (details []string) {
 		if len(prefix) > 0 {
 			details = append(details, "key: "+formatKeyValues(prefix, ", "))
 		}
+	}
+	for _, search := range a.Searches {
+		details = append(details, "search: "+search.Operator+" "+Format(search.Operand))
 	}
 	if a.HasRange {
 		details = append(details, fmt.Sprintf("range: %s to %s", a.Lower.format(), a.Upper.format()))

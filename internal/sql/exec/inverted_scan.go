@@ -1,18 +1,23 @@
 package exec
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/inverted"
+	"regionsql/internal/sql/types"
 )
 
-// InvertedScan reads the rows that have the tokens in the one prefix of Access, and may read others. Unless the access
-// RequiresAllTokens, it yields a row once for each of those tokens that the row has.
+// TokenSearch is a filter that an inverted index supports.
+type TokenSearch struct {
+	inverted.Search
+	Operand Expr
+}
+
+// InvertedScan reads the rows that satisfy all Searches of Access. It may read others, and may repeat a row.
 type InvertedScan struct {
 	Scan
-	// TableScan runs instead if all of no tokens are required, as for @> '{}'.
+	// TableScan runs instead if a match need not have any token, as for @> '{}'.
 	TableScan Scan
 }
 
@@ -22,74 +27,68 @@ func (n *InvertedScan) Prepare(needed SlotSet) SlotSet {
 }
 
 func (n *InvertedScan) NewIterator(s *State) Iterator {
-	return &invertedIterator{s: s, access: &n.Access, indexScan: n.Scan.NewIterator(s), tableScan: n.TableScan.NewIterator(s)}
+	return &invertedIterator{indexScan: scanIterator{indexReader: n.newReader(s)}, tableScan: n.TableScan.NewIterator(s)}
 }
 
 type invertedIterator struct {
 	Iterator
-	s                    *State
-	access               *IndexAccess
-	indexScan, tableScan Iterator
+	indexScan scanIterator
+	tableScan Iterator
 }
 
 func (it *invertedIterator) Open() error {
-	tokens, err := it.access.Prefixes[0][0].Value.Eval(it.s)
-	if err != nil {
-		return err
+	s, access := it.indexScan.s, it.indexScan.access
+	queries := make([]inverted.Query, len(access.Searches))
+	for i, search := range access.Searches {
+		operand, err := search.Operand.Eval(s)
+		if err != nil {
+			return err
+		}
+		queries[i] = search.BuildQuery(operand, s.GetSimilarityThreshold(search.Operator))
 	}
-	if it.Iterator = it.indexScan; it.access.RequiresAllTokens && !tokens.IsNull() && len(tokens.Array().Elements) == 0 {
+	if query := inverted.Intersect(queries...); query.AcceptsAll() {
 		it.Iterator = it.tableScan
+	} else {
+		it.Iterator, it.indexScan.tokens = &it.indexScan, newTokenReader(query, access.Index.KeyColumns[0].Order)
 	}
 	return it.Iterator.Open()
 }
 
-// maxRequiredTokens bounds the spans of an intersection.
-const maxRequiredTokens = 16
+// maxMergedTokens bounds the spans of a merge.
+const maxMergedTokens = 128
 
-// scanIntersection advances scans, which are spans of the first required token, in one request. For each, it reads a
-// page of every token from the same primary key on. The page that gets farthest supplies the pairs, less those that
-// another page rules out. So the cost follows the rarest token, with no statistics.
-func (r *indexReader) scanIntersection(scans []kv.Scan, options kv.ReadOptions) error {
-	tokenEnd := kv.IndexPrefixLength + len(r.requiredTokens[0].Start)
-	var tokenScans []kv.Scan
-	for _, scan := range scans {
-		prefix, primaryKey := scan.Span.Start[:kv.IndexPrefixLength], scan.Span.Start[tokenEnd:]
-		for _, token := range r.requiredTokens {
-			span := kv.Span{Start: slices.Concat(prefix, token.Start, primaryKey), End: slices.Concat(prefix, token.End)}
-			tokenScans = append(tokenScans, kv.Scan{Span: span, Limit: max(minPageRows, scan.Limit/len(r.requiredTokens)), Done: scan.Done})
-		}
-	}
-	options.Join = nil
-	if err := r.s.Txn.Scan(r.s.Ctx, tokenScans, options); err != nil {
-		return err
-	}
-	for i := range scans {
-		intersectPages(&scans[i], tokenScans[i*len(r.requiredTokens):][:len(r.requiredTokens)], tokenEnd)
-	}
-	return nil
+// tokenReader is the state of an indexReader of an inverted index. That merges the entries of several tokens if it can.
+// Otherwise it reads spans, one of which has each match.
+type tokenReader struct {
+	// spans lack the index prefix. In a merge they are those of the leaves of query.
+	spans []kv.Span
+	query inverted.Query
+	// merges is parallel to the reader's scans, which each stand for one home.
+	merges []tokenMerge
 }
 
-// intersectPages sets the page and the position of result. In each key, the primary key starts at tokenEnd.
-func intersectPages(result *kv.Scan, tokenScans []kv.Scan, tokenEnd int) {
-	getUnreadStart := func(scan kv.Scan) []byte {
-		if scan.Done {
-			return []byte{afterPrefix}
-		}
-		return scan.Span.Start[tokenEnd:]
+func newTokenReader(query inverted.Query, order types.KeyOrder) *tokenReader {
+	t := &tokenReader{query: query.RemoveRanges()}
+	leaves := t.query.AppendLeaves(nil)
+	if len(leaves) == 0 || len(leaves) > maxMergedTokens {
+		leaves, _ = query.ListCoveringLeaves()
+		t.query = inverted.Query{}
 	}
-	farthest := slices.MaxFunc(tokenScans, func(a, b kv.Scan) int {
-		return cmp.Or(bytes.Compare(getUnreadStart(a), getUnreadStart(b)), len(b.Pairs)-len(a.Pairs))
-	})
-	result.Pairs, result.Done = result.Pairs[:0], farthest.Done
-	result.Span.Start = slices.Concat(result.Span.Start[:tokenEnd], getUnreadStart(farthest))
-	comparePair := func(pair kv.Pair, primaryKey []byte) int { return bytes.Compare(pair.Key[tokenEnd:], primaryKey) }
-	for _, pair := range farthest.Pairs {
-		lacksRow := func(scan kv.Scan) bool {
-			_, isFound := slices.BinarySearchFunc(scan.Pairs, pair.Key[tokenEnd:], comparePair)
-			return !isFound && comparePair(pair, getUnreadStart(scan)) < 0
-		}
-		if !slices.ContainsFunc(tokenScans, lacksRow) {
-			result.Pairs = append(result.Pairs, pair)
-		}
+	for _, leaf := range leaves {
+		t.spans = append(t.spans, kv.Span{
+			Start: types.AppendKey(nil, types.NewInt(int64(leaf.First)), order),
+			End:   append(types.AppendKey(nil, types.NewInt(int64(leaf.Last)), order), afterPrefix),
+		})
 	}
+	return t
+}
+
+func (t *tokenReader) isMerging() bool { return t != nil && len(t.query.Operands) > 0 }
+
+// listGroupSpans returns the span of each group of the reader.
+func (t *tokenReader) listGroupSpans() []kv.Span {
+	if t.isMerging() {
+		return slices.Clone(t.spans[:1])
+	}
+	return slices.Clone(t.spans)
 }

@@ -38,8 +38,8 @@ type indexReader struct {
 	// spanLimit and primaryRowLimit bound the keys of a request once rows have been too large (wide_rows.go).
 	spanLimit, primaryRowLimit int
 	predicates                 readPredicates
-	// requiredTokens has the spans to intersect, if the access RequiresAllTokens.
-	requiredTokens []kv.Span
+	// tokens is nil unless the index is inverted.
+	tokens *tokenReader
 
 	cache     rowCache
 	keys      [][]byte
@@ -71,8 +71,8 @@ func (r *indexReader) addGroups() (groupCount int, err error) {
 	if err := r.build(); err != nil {
 		return 0, err
 	}
-	if r.access.RequiresAllTokens && len(r.spans) > 0 {
-		r.requiredTokens, r.spans = r.spans[:min(len(r.spans), maxRequiredTokens)], r.spans[:1]
+	if r.tokens != nil && len(r.spans) > 0 {
+		r.spans = r.tokens.listGroupSpans()
 	}
 	index := len(r.scans)
 	r.scans = resizeSlice(r.scans, index+len(r.spans)*len(r.homes))
@@ -246,8 +246,8 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 			}
 		}
 		sharePageRows(scans)
-		if len(r.requiredTokens) > 1 {
-			err = r.scanIntersection(scans, options)
+		if r.tokens.isMerging() {
+			err = r.mergeTokens(start, scans, options)
 		} else {
 			err = r.s.Txn.Scan(r.s.Ctx, scans, options)
 		}

@@ -128,6 +128,9 @@ func (a *IndexAccess) ListExpressions() []Expr {
 	for _, value := range append(slices.Concat(a.Prefixes...), a.Regions...) {
 		expressions = append(expressions, value.Value)
 	}
+	for _, search := range a.Searches {
+		expressions = append(expressions, search.Operand)
+	}
 	return expressions
 }
 

@@ -2,6 +2,7 @@ package inverted
 
 import (
 	"slices"
+	"strings"
 
 	"regionsql/internal/sql/jsonpath"
 	"regionsql/internal/sql/types"
@@ -13,22 +14,39 @@ type Search struct {
 	Operator string
 }
 
-// IsSupported reports whether an index on a column of type t can answer s.
-func (s Search) IsSupported(t types.Type) bool {
-	if t.IsArray() {
-		return slices.Contains([]string{"@>", "<@", "&&", "="}, s.Operator)
+// IsSupported reports whether the index can answer s.
+func (s Search) IsSupported() bool {
+	operators := "@> @? @@ ? ?| ?&"
+	switch {
+	case s.Type.IsArray():
+		operators = "@> <@ && ="
+	case s.Type.Is(types.TSVector):
+		operators = "@@ @@@"
+	case s.hasTrigrams():
+		operators = "~~ ~~* = % %> %>>"
+	case s.OmitsKeys:
+		operators = "@> @? @@"
 	}
-	return slices.Contains([]string{"@>", "@?", "@@"}, s.Operator) ||
-		slices.Contains([]string{"?", "?|", "?&"}, s.Operator) && !s.OmitsKeys
+	return slices.Contains(strings.Fields(operators), s.Operator)
 }
 
-// RequiresAllTokens reports whether a match has all results of ListTokens, and not just one.
-func (s Search) RequiresAllTokens() bool {
-	return s.Operator != "<@" && s.Operator != "&&" && s.Operator != "?|"
+// BuildQuery returns a condition that each match satisfies. Only the operators of pg_trgm use similarityThreshold.
+func (s Search) BuildQuery(operand types.Value, similarityThreshold float64) Query {
+	switch {
+	case operand.IsNull():
+		return requireCount(1, nil)
+	case s.Type.Is(types.TSVector):
+		return s.convertTextQuery(operand.TextQuery())
+	case s.hasTrigrams():
+		return s.buildTrigramQuery(operand.Text(), similarityThreshold)
+	case s.Operator == "<@" || s.Operator == "&&" || s.Operator == "?|":
+		return requireCount(1, listLeaves(s.listTokens(operand)))
+	}
+	return Intersect(listLeaves(s.listTokens(operand))...)
 }
 
-// ListTokens returns the tokens for an operand other than NULL. They may repeat.
-func (s Search) ListTokens(operand types.Value) (tokens []Token) {
+// listTokens returns the tokens of the operand of a search of an array or of jsonb. They may repeat.
+func (s Search) listTokens(operand types.Value) (tokens []Token) {
 	switch {
 	case s.Operator == "?":
 		return []Token{s.getKeyToken(operand.Text())}

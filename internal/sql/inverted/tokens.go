@@ -1,8 +1,9 @@
 // Package inverted computes the tokens of a GIN index: those under which it stores a value, and those that a search
 // for the matches of an operator reads.
 //
-// A token is a hash, of an array element or of a jsonb scalar with the keys that lead to it. Its computation is part
-// of the stored format. Equal tokens do not prove a match, so each row that a search finds is tested again.
+// A token is a hash, of an array element or of a jsonb scalar with the keys that lead to it, or it encodes a lexeme or a
+// trigram. Its computation is part of the stored format.
+// Equal tokens do not prove a match, so each row that a search finds is tested again.
 package inverted
 
 import (
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"regionsql/internal/sql/trigram"
 	"regionsql/internal/sql/types"
 )
 
@@ -40,9 +42,13 @@ func (t Token) extendByScalar(scalarType types.JSONType, text string) Token {
 type Column struct {
 	// Position is the column's index among the others.
 	Position int
+	// Type is an array, jsonb, tsvector, or a string, whose trigrams are indexed.
+	Type types.Type
 	// OmitsKeys is set for jsonb_path_ops, which cannot answer ?, ?| and ?&.
 	OmitsKeys bool
 }
+
+func (c Column) hasTrigrams() bool { return c.Type.Category() == types.StringCategory }
 
 func (c Column) getRoot() Token { return Token(c.Position) }
 
@@ -53,11 +59,18 @@ func (c Column) getKeyToken(key string) Token {
 
 func (c Column) getEmptyArrayToken() Token { return c.getRoot().extend(elementKind, "") }
 
-// AppendTokens appends the tokens of an array or a jsonb value. They may repeat.
+// AppendTokens appends the tokens of value. They may repeat.
 func (c Column) AppendTokens(tokens []Token, value types.Value) []Token {
 	switch {
 	case value.IsNull():
 		return tokens
+	case c.Type.Is(types.TSVector):
+		for lexeme := range value.TextVector().Iterate {
+			tokens = append(tokens, c.getLexemeToken(lexeme))
+		}
+		return tokens
+	case c.hasTrigrams():
+		return c.appendTrigramTokens(tokens, trigram.Extract(value.Text()))
 	case value.Kind() == types.JSONBKind:
 		document := value.JSON()
 		if document.Type == types.JSONObject && !c.OmitsKeys {

@@ -139,7 +139,7 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 				s.formatExpression(column.Expression, true), "("+s.formatExpression(column.Expression, isPretty)+")")
 		}
 		if attribute == 0 && column.OperatorClass != "" {
-			elements[i] += " " + column.OperatorClass
+			elements[i] += " " + s.formatOperatorClass(column.OperatorClass)
 		}
 		if attribute == 0 && column.Descending {
 			elements[i] += chooseValue(column.NullsFirst, " DESC", " DESC NULLS LAST")

@@ -58,6 +58,16 @@ func (s snapshot) qualifyExtensionCalls(text string) string {
 	return text
 }
 
+// formatOperatorClass qualifies the class of an extension in a dump.
+func (s snapshot) formatOperatorClass(name string) string {
+	if name == schema.TrigramClassName && s.isDumping() {
+		if namespace := s.findExtensionNamespace("show_trgm"); namespace != nil {
+			return qualifyName(namespace.Name, name)
+		}
+	}
+	return name
+}
+
 // findExtensionNamespace returns the namespace of the installed extension that has the function name, or nil.
 func (s snapshot) findExtensionNamespace(name string) *schema.Namespace {
 	for _, extension := range s.getDatabase().Extensions {

@@ -3,22 +3,16 @@ package plan
 import (
 	"slices"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/inverted"
-	"regionsql/internal/sql/types"
 )
 
 // commutedSearchOperators has the operators with which the indexed value may be on the right.
-var commutedSearchOperators = map[string]string{"@>": "<@", "<@": "@>", "&&": "&&", "=": "="}
-
-// tokenSearch is a filter that an inverted index supports.
-type tokenSearch struct {
-	inverted.Search
-	operand exec.Expr
+var commutedSearchOperators = map[string]string{
+	"@>": "<@", "<@": "@>", "&&": "&&", "=": "=", "@@": "@@", "@@@": "@@@", "%": "%", "<%": "%>", "<<%": "%>>",
 }
 
-func (t *tableSource) listTokenSearches(index *boundIndex, filters []exec.Expr) (searches []tokenSearch) {
+func (t *tableSource) listTokenSearches(index *boundIndex, filters []exec.Expr) (searches []exec.TokenSearch) {
 	for _, filter := range filters {
 		call, isCall := filter.(*exec.Call)
 		if !isCall || call.Function.Binary == nil || exec.IsVolatile(call) {
@@ -29,35 +23,13 @@ func (t *tableSource) listTokenSearches(index *boundIndex, filters []exec.Expr) 
 			t.recordParametersNear(subject, collectSlotsNearConstants(index.keys))
 			for position, key := range index.keys {
 				search := inverted.Search{Column: index.GetInvertedColumn(position), Operator: operator}
-				if search.IsSupported(key.Type()) && areSameValue(subject, key) && !readsAny(operand, t.slots) {
-					searches = append(searches, tokenSearch{search, operand})
+				if search.IsSupported() && areSameValue(subject, key) && !readsAny(operand, t.slots) {
+					searches = append(searches, exec.TokenSearch{Search: search, Operand: operand})
 				}
 			}
 		}
 	}
 	return searches
-}
-
-// newTokenList returns an array of the tokens of all searches. It is NULL if an operand is, since no row then matches.
-func newTokenList(searches []tokenSearch) exec.Expr {
-	name, listType := "any_token", pgerror.Must(types.ArrayOf(types.Int8))
-	if searches[0].RequiresAllTokens() {
-		name = "all_tokens"
-	}
-	function := newPrimitive(name, listType, func(operands []types.Value) types.Value {
-		if slices.ContainsFunc(operands, types.Value.IsNull) {
-			return types.Null
-		}
-		var tokens []types.Value
-		for i, search := range searches {
-			for _, token := range search.ListTokens(operands[i]) {
-				tokens = append(tokens, types.NewInt(int64(token)))
-			}
-		}
-		return types.NewArray(tokens)
-	})
-	operands := mapSlice(searches, func(search tokenSearch) exec.Expr { return search.operand })
-	return &exec.Call{Operation: exec.NewOperation(listType, operands...), Function: function}
 }
 
 // planInvertedScans returns the cheapest of best and the searches of inverted indexes.
@@ -69,11 +41,6 @@ func (t *tableSource) planInvertedScans(requested request, best path) path {
 		if len(searches) == 0 || !ImplyAll(requested.filters, index.predicate) {
 			continue
 		}
-		if intersected := filterSlice(searches, tokenSearch.RequiresAllTokens); len(intersected) > 0 {
-			searches = intersected
-		} else {
-			searches = searches[:1]
-		}
 		if candidate := t.planInvertedScan(requested, index, searches); candidate.cost < best.cost {
 			candidate.rowCount = best.rowCount
 			best = candidate
@@ -82,7 +49,7 @@ func (t *tableSource) planInvertedScans(requested request, best path) path {
 	return best
 }
 
-func (t *tableSource) planInvertedScan(requested request, index *boundIndex, searches []tokenSearch) (result path) {
+func (t *tableSource) planInvertedScan(requested request, index *boundIndex, searches []exec.TokenSearch) (result path) {
 	regionFilters, others := partitionSlice(requested.filters, func(filter exec.Expr) bool {
 		return t.region != nil && slices.Equal(exec.CollectSlots(filter).Intersect(t.slots), exec.CollectSlots(t.region))
 	})
@@ -92,12 +59,9 @@ func (t *tableSource) planInvertedScan(requested request, index *boundIndex, sea
 	scan := &exec.InvertedScan{Scan: tableScan, TableScan: tableScan}
 	scan.Access = exec.IndexAccess{
 		Index: index.Index, Regions: access.Regions, RegionFilter: access.RegionFilter,
-		Prefixes:          [][]exec.KeyValue{{{Value: newTokenList(searches), IsList: true}}},
-		RequiresAllTokens: searches[0].RequiresAllTokens(),
+		Prefixes: [][]exec.KeyValue{nil}, Searches: searches,
 	}
-	if result.node = scan; !scan.Access.RequiresAllTokens {
-		result.node = &exec.Distinct{Input: scan, Slots: exec.ListKeySlots(t.layout, t.firstSlot)}
-	}
+	result.node = &exec.Distinct{Input: scan, Slots: exec.ListKeySlots(t.layout, t.firstSlot)}
 	result.node = t.compiler.addFilters(result, slices.Concat(access.residual, others), requested.rowGoal).node
 	result.startupCost = access.setupCost + seekCost*access.homeCount
 	result.cost = result.startupCost + access.scannedRowCount*containmentSelectivity*t.estimateRowCost(index)

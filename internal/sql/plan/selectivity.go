@@ -157,7 +157,7 @@ func (e estimator) estimateOther(filter exec.Expr) float64 {
 			return 1 - e.estimateConjunction(exec.SplitConjuncts(condition.Arguments[0]))
 		case "~~", "~~*":
 			return e.estimateLike(condition)
-		case "@>", "<@", "&&", "?", "?|", "?&", "@?", "@@":
+		case "@>", "<@", "&&", "?", "?|", "?&", "@?", "@@", "@@@", "%", "<%", "%>", "<<%", "%>>":
 			return containmentSelectivity
 		case "~", "~*":
 			return patternSelectivity

@@ -32,6 +32,7 @@ var OperatorClasses = []OperatorClass{
 	{10044, 1994, "varchar_ops", "text", false}, {10065, 2968, "uuid_ops", "uuid", true},
 	{10069, 3522, "enum_ops", "anyenum", true}, {10088, 4033, "jsonb_ops", "jsonb", true},
 	{10034, 2994, "record_ops", "record", true}, {10002, 423, "bit_ops", "bit", true}, {10043, 2002, "varbit_ops", "varbit", true},
+	{10071, 3626, "tsvector_ops", "tsvector", true}, {10074, 3683, "tsquery_ops", "tsquery", true},
 }
 
 func findOperatorClass(classes []OperatorClass, name string) OperatorClass {
@@ -66,13 +67,17 @@ func (c OperatorClass) Accepts(t types.Type) bool {
 	return name == c.InputTypeName || name == "text" && c.InputTypeName == "bpchar" || name == "int4" && c.InputTypeName == "oid"
 }
 
-// JSONPathClassName names the only GIN class that is not a default.
-const JSONPathClassName = "jsonb_path_ops"
+// The GIN classes that are not a default. PostgreSQL has no fixed OIDs for that of pg_trgm.
+const (
+	JSONPathClassName = "jsonb_path_ops"
+	TrigramClassName  = "gin_trgm_ops"
+)
 
 // InvertedOperatorClasses are the classes of GIN.
 var InvertedOperatorClasses = []OperatorClass{
 	{10064, 2745, "array_ops", "anyarray", true}, {10090, 4036, "jsonb_ops", "jsonb", true},
-	{10091, 4037, JSONPathClassName, "jsonb", false},
+	{10091, 4037, JSONPathClassName, "jsonb", false}, {10073, 3659, "tsvector_ops", "tsvector", true},
+	{10200, 10200, TrigramClassName, "text", false},
 }
 
 // GetMethodName returns the name of the access method of x.

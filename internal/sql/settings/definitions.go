@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
@@ -60,6 +62,7 @@ var Definitions = []Definition{
 		Name: "default_transaction_read_only", DefaultValue: "off",
 		apply: acceptFlag(func(c *Values) *bool { return &c.IsReadOnlyByDefault }), IsReported: true,
 	},
+	{Name: "default_text_search_config", DefaultValue: "pg_catalog.english", apply: acceptTextSearchConfig},
 	{Name: "extra_float_digits", DefaultValue: "1", apply: applyFloatDigits},
 	{
 		Name: "idle_in_transaction_session_timeout", DefaultValue: "0",
@@ -142,6 +145,9 @@ var Definitions = []Definition{
 		apply: acceptOnly("synchronous_commit", "on", "off|true|false|local|remote_write|remote_apply"),
 	},
 	{Name: "transaction_deferrable", DefaultValue: "off", apply: acceptBoolean},
+	{Name: "pg_trgm.similarity_threshold", DefaultValue: "0.3", apply: acceptFraction},
+	{Name: "pg_trgm.strict_word_similarity_threshold", DefaultValue: "0.5", apply: acceptFraction},
+	{Name: "pg_trgm.word_similarity_threshold", DefaultValue: "0.6", apply: acceptFraction},
 	{Name: "work_mem", DefaultValue: "4MB", apply: acceptText},
 	{Name: "xmloption", DefaultValue: "content", apply: acceptOneOf("content", "document")},
 
@@ -269,6 +275,24 @@ func applyIntervalStyle(target *Values, value string) (string, error) {
 		return "", pgerror.Unsupported(`IntervalStyle = "%s"`, value)
 	}
 	return value, nil
+}
+
+func acceptFraction(_ *Values, value string) (string, error) {
+	number, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
+	if err != nil || !(number >= 0 && number <= 1) {
+		return "", errors.New("expected a number from 0 to 1")
+	}
+	return strconv.FormatFloat(number, 'g', -1, 64), nil
+}
+
+func acceptTextSearchConfig(_ *Values, value string) (string, error) {
+	config, err := types.ParseText(nil, types.RegConfig, value)
+	if object := types.GetTextSearchObject(types.RegConfig, config); err == nil && object != nil {
+		return "pg_catalog." + object.Name, nil
+	} else if pgerror.GetCode(err) == pgerrcode.FeatureNotSupported {
+		return "", err
+	}
+	return "", errors.New("expected simple or english")
 }
 
 func applyFloatDigits(target *Values, value string) (string, error) {

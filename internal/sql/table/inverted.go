@@ -26,7 +26,9 @@ func (x *Index) addTokenColumn() {
 
 // GetInvertedColumn describes TokenSources[position].
 func (x *Index) GetInvertedColumn(position int) inverted.Column {
-	return inverted.Column{Position: position, OmitsKeys: x.Columns[position].OperatorClass == schema.JSONPathClassName}
+	return inverted.Column{
+		Position: position, Type: x.TokenSources[position].Type, OmitsKeys: x.Columns[position].OperatorClass == schema.JSONPathClassName,
+	}
 }
 
 // ListTokens returns the distinct tokens of row in increasing order, in buffer's capacity.

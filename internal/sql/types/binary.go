@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/textsearch"
 )
 
 const (
@@ -53,6 +54,10 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 	switch {
 	case t.IsBitString():
 		return appendBitStringBinary(buffer, v.Text())
+	case t.OID == TSVectorOID:
+		return v.TextVector().AppendBinary(buffer)
+	case t.OID == TSQueryOID:
+		return v.TextQuery().AppendBinary(buffer)
 	case t.OID == JSONBOID || t.OID == JSONPathOID:
 		buffer = append(buffer, jsonbVersion)
 	case t.OID == CharOID && v.Text() == "":
@@ -173,6 +178,10 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 		return NewChar(data[0]), nil
 	case BitOID, VarbitOID:
 		return parseBitStringBinary(t, data)
+	case TSVectorOID:
+		return convertTextSearchInput(data, textsearch.DecodeVector, NewTextVector)
+	case TSQueryOID:
+		return convertTextSearchInput(data, textsearch.DecodeQuery, NewTextQuery)
 	case JSONBOID, JSONPathOID:
 		if len(data) == 0 || data[0] != jsonbVersion {
 			return Null, newBinaryFormatError(t)

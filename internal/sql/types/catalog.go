@@ -46,6 +46,10 @@ const (
 	AnyNonArrayOID        OID = 2776
 	UUIDOID               OID = 2950
 	AnyEnumOID            OID = 3500
+	TSVectorOID           OID = 3614
+	TSQueryOID            OID = 3615
+	RegConfigOID          OID = 3734
+	RegDictionaryOID      OID = 3769
 	JSONBOID              OID = 3802
 	JSONPathOID           OID = 4072
 	RegNamespaceOID       OID = 4089
@@ -91,6 +95,9 @@ var (
 	AnyArray           = newType(AnyArrayOID)
 	AnyNonArray        = newType(AnyNonArrayOID)
 	UUID               = newType(UUIDOID)
+	TSVector           = newType(TSVectorOID)
+	RegConfig          = newType(RegConfigOID)
+	RegDictionary      = newType(RegDictionaryOID)
 	JSONB              = newType(JSONBOID)
 	RegNamespace       = newType(RegNamespaceOID)
 	RegRole            = newType(RegRoleOID)
@@ -183,6 +190,10 @@ var scalarInfos = []Info{
 	{AnyNonArrayOID, "anynonarray", "anynonarray", 4, PseudoCategory, NullKind, 0, 0, false},
 	{UUIDOID, "uuid", "uuid", 16, UserCategory, UUIDKind, 2951, 0, false},
 	{AnyEnumOID, "anyenum", "anyenum", 4, PseudoCategory, NullKind, 0, 0, false},
+	{TSVectorOID, "tsvector", "tsvector", -1, UserCategory, StringKind, 3643, 0, false},
+	{TSQueryOID, "tsquery", "tsquery", -1, UserCategory, StringKind, 3645, 0, false},
+	{RegConfigOID, "regconfig", "regconfig", 4, NumericCategory, IntKind, 3735, 0, false},
+	{RegDictionaryOID, "regdictionary", "regdictionary", 4, NumericCategory, IntKind, 3770, 0, false},
 	{JSONBOID, "jsonb", "jsonb", -1, UserCategory, JSONBKind, 3807, 0, false},
 	{JSONPathOID, "jsonpath", "jsonpath", -1, UserCategory, StringKind, 4073, 0, false},
 	{RegNamespaceOID, "regnamespace", "regnamespace", 4, NumericCategory, IntKind, 4090, 0, false},

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/textsearch"
 )
 
 const (
@@ -99,6 +100,12 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 		return parseJSONB(text)
 	case JSONPathOID:
 		return normalizeJSONPath(text)
+	case TSVectorOID:
+		return convertTextSearchInput(text, textsearch.ParseVector, NewTextVector)
+	case TSQueryOID:
+		return convertTextSearchInput(text, textsearch.ParseQuery, NewTextQuery)
+	case RegConfigOID, RegDictionaryOID:
+		return parseTextSearchObject(t, text)
 	case BitOID, VarbitOID:
 		return parseBitString(text)
 	case XIDOID:

@@ -41,6 +41,8 @@ func AppendText(buffer []byte, env *Env, t Type, v Value) []byte {
 	switch {
 	case t.OID == ByteaOID:
 		return hex.AppendEncode(append(buffer, `\x`...), v.Bytes())
+	case t.OID == TSVectorOID:
+		return v.TextVector().AppendText(buffer)
 	case t.OID == CharOID && v.Text() >= "\x80":
 		return fmt.Appendf(buffer, `\%03o`, v.Text()[0])
 	}
@@ -59,6 +61,9 @@ func appendIntKindText(buffer []byte, env *Env, t Type, v Value) []byte {
 	default:
 		if t.IsEnum() {
 			return appendLabel(buffer, t, v)
+		}
+		if object := GetTextSearchObject(t, v); object != nil {
+			return append(buffer, object.Name...)
 		}
 		if !env.canResolve(t) {
 			break

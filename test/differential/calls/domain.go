@@ -108,7 +108,7 @@ func findDomain(name string, parameters []types.Type, index int) func(*generator
 	if name == "format" && parameters[index].Category() == types.NumericCategory {
 		return pickFromWords("0 3 -4 12") // It may be a width.
 	}
-	for _, d := range domains {
+	for _, d := range slices.Concat(domains, textSearchDomains) {
 		hasParameter := d.index == index && d.typeName == parameters[index].Name()
 		if hasParameter && slices.Contains(strings.Fields(d.functions), name) {
 			return d.generate

@@ -42,6 +42,19 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 		reason: "an empty int2vector equals an empty array",
 		query:  `(?s)''::int2vector.*'\{\}'|'\{\}'.*''::int2vector`, expected: `^(_int2|int4) `, actual: `^(_int2|int4) `,
 	},
+	{reason: "an OID that names no text search object is 42704", actual: `^error 42704 reg(config|dictionary) with OID`},
+	{
+		reason: "vectors and queries sort by their stored bytes, and queries with other weights or prefixes differ",
+		name:   `^tsquery comparison$`, expected: `^bool`, actual: `^bool`,
+	},
+	{
+		reason: "vectors and queries sort by their stored bytes, and queries with other weights or prefixes differ",
+		name:   `^tsvector comparison$`, query: ` (<|<=|>|>=) `, expected: `^bool`, actual: `^bool`,
+	},
+	{
+		reason: "of seven terms or more, PostgreSQL's unstable sort picks whether a lexeme or its prefix term is ranked",
+		name:   `^ts_rank$`, query: `([&|>].*){6}.*\*|\*.*([&|>].*){3}|([&|>].*){4}\*.*[&|>]`, expected: `^float4`, actual: `^float4`,
+	},
 	{
 		reason:   "PostgreSQL finds a regular expression too complex",
 		expected: `^error 2201B .* too complex`,

@@ -58,7 +58,8 @@ func startPostgres(t *testing.T) func(*testing.T) *pgconn.PgConn {
 		t.Fatal(err)
 	}
 	config.Database = "unicode"
-	if err := connect(t).Exec(t.Context(), `CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp"`).Close(); err != nil {
+	if err := connect(t).Exec(t.Context(), `CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp";
+		CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent`).Close(); err != nil {
 		t.Fatal(err)
 	}
 	createTypes(t, connect(t))

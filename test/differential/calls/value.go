@@ -21,7 +21,7 @@ var (
 	elementTypes = append(lookupTypes(`int4 int4 int4 text text text int2 int8 numeric float4 float8 bool varchar
 		bpchar bytea uuid date time timestamp timestamptz interval json jsonb`), moodType)
 	castTypes = append(lookupTypes(`int2 int4 int8 numeric float4 float8 bool text varchar bpchar char name bytea uuid
-		date time timestamp timestamptz interval json jsonb jsonpath bit varbit oid xid int2vector oidvector
+		date time timestamp timestamptz interval json jsonb jsonpath tsvector tsquery bit varbit oid xid int2vector oidvector
 		int2[] int4[] int8[] numeric[] float8[] text[] varchar[] bool[] jsonb[] date[] oid[]`), moodType, pairType)
 )
 
@@ -43,6 +43,9 @@ func getArrayType(element types.Type) types.Type {
 func formatTypeName(t types.Type) string {
 	if t.Is(types.Char) || t.Is(types.Bit) { // Without quotes, these names imply a length of 1.
 		return `"` + t.Name() + `"`
+	}
+	if t.Name() == "_char" {
+		return `"char"[]`
 	}
 	if element, isArray := strings.CutPrefix(t.Name(), "_"); isArray {
 		return element + "[]"
@@ -96,6 +99,14 @@ func (g *generator) generateText(t types.Type) string {
 		return g.generateInterval()
 	case types.JSONOID, types.JSONBOID:
 		return pick(g, "", "", " ") + g.generateJSON(t, 3)
+	case types.TSVectorOID:
+		return g.generateTextVector()
+	case types.TSQueryOID:
+		return g.generateTextQuery()
+	case types.RegConfigOID:
+		return g.pickWord("english english simple pg_catalog.English")
+	case types.RegDictionaryOID:
+		return g.pickWord("english_stem simple unaccent unaccent")
 	case types.JSONPathOID:
 		return g.generateJSONPath()
 	case types.BitOID, types.VarbitOID:

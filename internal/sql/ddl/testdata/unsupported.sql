@@ -5,8 +5,10 @@ SELECT rank(2) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 3) n;
 --> ERROR 0A000: function rank(integer, integer) is not supported
 SELECT factorial(5);
 --> ERROR 0A000: function factorial(integer) is not supported
-SELECT to_tsvector('english', 'a'::text);
---> ERROR 0A000: function to_tsvector(unknown, text) is not supported
+SELECT to_tsvector('french', 'a'::text);
+--> ERROR 0A000: text search configuration "french" is not supported
+SELECT ts_stat('SELECT 1'::text);
+--> ERROR 0A000: function ts_stat(text) is not supported
 SELECT 'ab'::bytea LIKE 'a%';
 --> ERROR 0A000: operator bytea ~~ unknown is not supported
 SELECT '{}'::int4multirange;

@@ -19,8 +19,8 @@ CREATE INDEX ON items USING gin (name);
 --> ERROR 42704: data type text has no default operator class for access method "gin"
 CREATE INDEX ON items USING gin (tags jsonb_ops);
 --> ERROR 42804: operator class "jsonb_ops" does not accept data type character varying[]
-CREATE INDEX ON items USING gin (name gin_trgm_ops);
---> ERROR 42704: operator class "gin_trgm_ops" does not exist for access method "gin"
+CREATE INDEX ON items USING gin (name gin_other_ops);
+--> ERROR 42704: operator class "gin_other_ops" does not exist for access method "gin"
 CREATE INDEX ON items (body jsonb_path_ops);
 --> ERROR 42704: operator class "jsonb_path_ops" does not exist for access method "btree"
 SELECT id FROM items WHERE body ? 'a' ORDER BY id + 0;
