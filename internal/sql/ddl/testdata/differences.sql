@@ -93,3 +93,10 @@ DELETE FROM hidden USING unnest(ARRAY[hidden.s]) leaked RETURNING leaked;
 --> ERROR 42501: permission denied for table hidden
 SELECT 1_000, 10_000_000_000, 1_000.5, 0x1F, -0xFFFFFFFFFF, 0o1_000_000_000_000, 0_10_000_000_000, 0x1_0000_0000_0000_0000;
 --> 1000 | 10000000000 | 1000.5 | 31 | -1099511627775 | 68719476736 | 10000000000 | 18446744073709551616
+-- The limits of text search have other messages.
+SET pg_trgm.similarity_threshold = 2;
+--> ERROR 22023: invalid value for parameter "pg_trgm.similarity_threshold": "2": expected a number from 0 to 1
+SET default_text_search_config = missing;
+--> ERROR 22023: invalid value for parameter "default_text_search_config": "missing": expected simple or english
+SELECT to_tsvector(string_agg(md5(i::text), ' ')) FROM generate_series(1, 40000) i;
+--> ERROR 54000: string is too long for tsvector (max 1048575 bytes)
