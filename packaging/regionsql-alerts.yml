@@ -32,6 +32,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A region's logs do not reach their witnesses; regionsql node status names it"
+      - alert: RegionsqlFeedNearQuota
+        expr: max(regionsql_problems{kind="feed_near_quota"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replication slot or the archive has used half of its quota; regionsql node status names it"
+      - alert: RegionsqlFeedInvalidated
+        expr: max(regionsql_problems{kind="feed_invalidated"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A replication slot or the archive has lost changes; regionsql node status names it"
       - alert: RegionsqlGroupUnrecoverable
         expr: regionsql_problems{kind="group_unrecoverable"} > 0
         for: 5m

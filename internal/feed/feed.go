@@ -136,7 +136,7 @@ func (s *Service) Create(ctx context.Context, created Feed) (start hlc.Timestamp
 	}
 	err = s.Update(ctx, created.Name, func(existing *Feed) (*Feed, error) {
 		if existing != nil {
-			return nil, pgerror.New(pgerrcode.DuplicateObject, `replication slot "%s" already exists`, created.Name)
+			return nil, pgerror.New(pgerrcode.DuplicateObject, `feed "%s" already exists`, created.Name)
 		}
 		created.Confirmed = s.Host.Clock.Now()
 		return &created, nil

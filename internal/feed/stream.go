@@ -107,8 +107,10 @@ func (s *Stream) Next(ctx context.Context) (Batch, error) {
 
 // findEnd updates the set of cursors, and returns the position up to which all changes are fetched and final (S34).
 func (s *Stream) findEnd() (changelog.Position, error) {
+	// The clock counts in steps, or else a stream that only it limits would never wait.
+	now := s.host.Clock.Now()
 	// In this order, view has every group with a write through knownThrough, and every fence that a frontier has passed.
-	knownThrough := min(s.host.GetGlobalDecided(), s.host.Clock.Now())
+	knownThrough := min(s.host.GetGlobalDecided(), now-now%hlc.Timestamp(limitPollInterval))
 	exports, view := s.host.GetExports(), s.host.GetTopology()
 	end := changelog.Position{Timestamp: knownThrough}
 	lowerEnd := func(limit changelog.Position) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/feed"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -20,6 +21,7 @@ const sampleInterval = 500 * time.Millisecond
 type Config struct {
 	Placement  *placement.Controller
 	Jobs       *jobs.Registry
+	Feeds      *feed.Service
 	IsDraining func() bool
 	// CheckSchemaReadable makes the read that every statement starts with.
 	CheckSchemaReadable func(context.Context) error
@@ -58,6 +60,7 @@ func (m *Monitor) DiagnoseNode(ctx context.Context) Problems {
 	problems := m.diagnoseMachine(ctx, view)
 	problems = append(problems, m.diagnoseLinks(view)...)
 	problems = append(problems, m.diagnoseFrontiers(view)...)
+	problems = append(problems, m.diagnoseFeeds(view)...)
 	return append(problems, m.diagnoseGroups()...)
 }
 

@@ -32,13 +32,15 @@ const (
 	GroupUnderReplicated Kind = "group_under_replicated"
 	ExportStalled        Kind = "export_stalled"
 	GroupUnrecoverable   Kind = "group_unrecoverable"
+	FeedNearQuota        Kind = "feed_near_quota"
+	FeedInvalidated      Kind = "feed_invalidated"
 )
 
 // Kinds lists every Kind, causes before their effects.
 var Kinds = []Kind{
 	CertificateExpired, NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining,
 	VoteWithheld, GroupUnavailable, SchemaUnreadable, ExportStalled, GroupUnderReplicated, GroupUnrecoverable,
-	ClockUnsynchronized,
+	FeedNearQuota, FeedInvalidated, ClockUnsynchronized,
 }
 
 // Problem is one current fault.

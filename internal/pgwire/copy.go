@@ -33,6 +33,17 @@ func (c *connection) StartCopyIn(isBinary bool, columnCount int) (io.Reader, err
 	return &copyReader{messages: &c.reader}, c.Flush()
 }
 
+func (c *connection) StartCopyBoth() (readMessage func() ([]byte, error), err error) {
+	c.writeMessage(&pgproto3.CopyBothResponse{})
+	reader := copyReader{messages: &c.reader}
+	return func() (message []byte, err error) {
+		for len(message) == 0 && err == nil {
+			message, err = reader.readChunk()
+		}
+		return message, err
+	}, c.Flush()
+}
+
 // copyReader concatenates CopyData messages. Only CopyDone yields io.EOF, so a lost connection
 // never looks like the end of the data.
 type copyReader struct {

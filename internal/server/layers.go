@@ -233,7 +233,7 @@ func (n *instance) openGateway(self *identity, l *layers) {
 func (n *instance) openHealthMonitor(l *layers) {
 	healthConfig := health.Config{
 		Placement: l.placement, IsDraining: n.isDraining.Load, CheckSchemaReadable: l.checkSchemaReadable,
-		StartTask: n.startInfallibleTask, Jobs: l.jobs,
+		StartTask: n.startInfallibleTask, Jobs: l.jobs, Feeds: l.feeds,
 	}
 	if n.Certificates != nil {
 		healthConfig.GetCertificateExpiry = n.Certificates.GetExpiry
@@ -267,7 +267,7 @@ func (n *instance) openSQL(self *identity, l *layers, notifications notify.Confi
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health,
-		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs, Notifications: notifications,
+		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs, Feeds: l.feeds, Notifications: notifications,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {

@@ -40,6 +40,8 @@ type Client interface {
 	StartCopyOut(isBinary bool, columnCount int)
 	WriteCopyData(data []byte)
 	FinishCopyOut()
+	// StartCopyBoth is that of logical.Connection. FinishCopyOut ends it.
+	StartCopyBoth() (readMessage func() ([]byte, error), err error)
 
 	// GetOffsets returns the bytes of the output stream that were sent, and those that were written.
 	GetOffsets() (flushed, written int64)

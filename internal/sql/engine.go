@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
@@ -29,6 +30,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/forward"
+	"regionsql/internal/sql/logical"
 	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/routine"
 	"regionsql/internal/sql/schema"
@@ -67,6 +69,8 @@ type Config struct {
 	IsFollower func() bool
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
+	// Feeds, unless nil, enables logical replication.
+	Feeds *feed.Service
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
 	// ClusterID identifies the cluster in its backups.
@@ -92,6 +96,7 @@ type Engine struct {
 	schemaChanges *ddl.Manager
 	backups       *backup.Service
 	locks         *sessionlock.Manager
+	logical       *logical.Node
 	statements    statementCache
 	statistics    statisticsTable
 	admission     *admission.Controller
@@ -135,6 +140,9 @@ func NewEngine(config Config) *Engine {
 	}
 	e.backups.RegisterJobs()
 	config.Store.SetForwardHandler(e.forwarding.Serve)
+	if config.Feeds != nil {
+		e.enableLogicalReplication()
+	}
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)

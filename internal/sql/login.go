@@ -190,15 +190,17 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 
 // applyStartupSettings applies the defaults of the database and the role, then the client's parameters.
 func (s *Session) applyStartupSettings(parameters map[string]string) error {
-	if _, ok := parameters["replication"]; ok {
-		return pgerror.Unsupported("the replication protocol")
+	if value, isSet := parameters["replication"]; isSet {
+		if err := s.applyReplicationParameter(value); err != nil {
+			return err
+		}
 	}
 	options, err := parseOptions(parameters["options"])
 	if err != nil {
 		return err
 	}
 	parameters = maps.Clone(parameters)
-	for _, name := range []string{"user", "database", "options", StoredRolesParameter} {
+	for _, name := range []string{"user", "database", "options", "replication", StoredRolesParameter} {
 		delete(parameters, name)
 	}
 	initial := *s.settings.Values

@@ -15,6 +15,7 @@ import (
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/logical"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
@@ -115,6 +116,11 @@ func (s *Session) RunQuery(source string) error {
 	s.ClosePortal("")
 	if err := parse.CheckLength(source); err != nil {
 		return err
+	}
+	if s.replication.acceptsCommands {
+		if s.replication.endSnapshotExport(); logical.IsCommand(source) {
+			return s.runReplicationCommand(source)
+		}
 	}
 	text, start, rest := parse.CutStatement(source)
 	if next, _, _ := parse.CutStatement(rest); next != "" {

@@ -47,6 +47,8 @@ type Session struct {
 	login     loginCheck
 	replay    replayLog
 
+	replication replicationState
+
 	// reportedSettings are what the client was last told.
 	reportedSettings  *settings.Values
 	lastReadTimestamp hlc.Timestamp
@@ -97,6 +99,7 @@ func (s *Session) Close() {
 	s.markIdle()
 	s.stopTimer()
 	s.txn.Notifications.Listener.Unlisten("")
+	s.replication.close()
 	s.locks.holder.Close()
 	s.engine.releasePID(s.pid)
 }

@@ -145,7 +145,7 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	case name == "session characteristics":
 		return newCompletion("SET"), s.applyTransactionModes(node.Args, "default_", scope)
 	case name == "transaction snapshot":
-		return completion{}, pgerror.Unsupported("SET TRANSACTION SNAPSHOT")
+		return newCompletion("SET"), s.importSnapshot(node.Args[0].GetAConst().GetSval().GetSval())
 	}
 	return completion{}, pgerror.Unsupported("SET FROM CURRENT")
 }

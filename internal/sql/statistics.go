@@ -132,7 +132,8 @@ func newMetrics(e *Engine) metrics {
 func (s *Session) recordStatistics(st *step, work sqltxn.Work, err error) {
 	e, duration := s.engine, time.Since(s.execution.StatementTime)
 	s.lastEnd = s.execution.StatementTime.Add(duration)
-	if st.prepared == nil || st.prepared.statement == nil {
+	// A replication command has no statistics.
+	if st.prepared == nil || st.prepared.statement == nil || st.prepared.statement.statistics == nil {
 		return
 	}
 	totals := st.prepared.statement.statistics

@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
@@ -47,11 +48,12 @@ func getSession(c *builtin.Context) (*Session, error) {
 }
 
 func registerView(name, columns string, listRows func(*Session) [][]types.Value) {
-	pgcatalog.Register(name, columns, func(c *exec.Context) ([][]types.Value, error) {
+	pgcatalog.Register(name, columns, func(c *exec.Context) (_ [][]types.Value, err error) {
 		s, err := getSession(&c.Context)
 		if err != nil {
 			return nil, err
 		}
+		defer pgerror.RecoverRaised(&err)
 		return listRows(s), nil
 	})
 }

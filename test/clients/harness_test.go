@@ -49,7 +49,9 @@ func runWithServers(ctx context.Context, m *testing.M) error {
 	if err != nil {
 		return err
 	}
-	server, err := postgres.Start(ctx, postgres.Config{})
+	server, err := postgres.Start(ctx, postgres.Config{Settings: map[string]string{
+		"wal_level": "logical", "wal_retrieve_retry_interval": "200ms", "max_replication_slots": "32", "max_wal_senders": "32",
+	}})
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ var jsonFiles = map[string][]string{
 	"sql/builtin/json_modify.go": nil,
 	"sql/ddl/fill_record.go":     {"sql/ddl.Fill"},
 	"sql/exec/explain_format.go": nil,
+	"sql/logical/node.go":        {"sql/logical.HoldStatus", "sql/logical.ExportedSnapshot"},
+	"sql/logical/slot.go":        {"sql/logical.SlotState"},
 	"sql/schema/storage.go":      {"sql/schema.document"},
 	"status/page.go":             nil,
 	"status/report.go":           {"status.nodeReport"},

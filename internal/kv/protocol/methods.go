@@ -122,6 +122,11 @@ const (
 	MethodTransferSequenceValue
 	// MethodPollNotifications returns the notifications that the node has published after a time, once there are any.
 	MethodPollNotifications
+	// MethodListSlotHolds returns the sessions that use replication slots. MethodFindSnapshot takes an exported one's name.
+	MethodListSlotHolds
+	MethodFindSnapshot
+	// MethodListSubscriptionWorkers returns the progress of the subscriptions that the node applies.
+	MethodListSubscriptionWorkers
 	sqlMethodLimit
 )
 

@@ -130,6 +130,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 	}
 	b.setParameters(set, reset)
 	b.checkColumnTypes()
+	b.checkReplicationUses()
 	b.finish()
 }
 
@@ -177,7 +178,7 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 	case pg_query.AlterTableType_AT_ForceRowSecurity, pg_query.AlterTableType_AT_NoForceRowSecurity:
 		b.table.RowSecurity.IsForced = command.Subtype == pg_query.AlterTableType_AT_ForceRowSecurity
 	case pg_query.AlterTableType_AT_ReplicaIdentity:
-		rejectIf(true, "REPLICA IDENTITY")
+		b.setReplicaIdentity(command.Def.GetReplicaIdentityStmt())
 	default:
 		rejectIf(triggerModes[command.Subtype] == "", "the ALTER TABLE command %s", strings.TrimPrefix(command.Subtype.String(), "AT_"))
 		b.setTriggerModes(command)

@@ -52,6 +52,9 @@ func (b *tableBuilder) finish() {
 		b.change.Fill = append(b.change.Fill, rowID.ID)
 	}
 	b.assignStorage(b.table, b.needsRewrite)
+	if b.needsRewrite && b.IsImplicit {
+		b.table.CopiedStorageID = b.table.PrimaryIndex().StorageID
+	}
 	// PostgreSQL evaluates CHECK constraints in this order.
 	slices.SortFunc(b.table.Checks, func(first, second schema.Check) int {
 		return cmp.Compare(first.Name, second.Name)

@@ -271,6 +271,7 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 	}
 	d.dropFieldDependents(b.original, column)
 	d.removeDependentTriggers(b.table, func(t *schema.Trigger) bool { return usesColumnInTrigger(t, &column) })
+	b.dropEntriesOnColumn(column.ID, d)
 	for _, other := range slices.Clone(b.table.Columns) {
 		if slices.Contains(listUsedColumns(b.table, other.Generated), column.ID) {
 			d.requireCascade("column " + other.Name + " of table " + b.table.Name)

@@ -89,6 +89,7 @@ func (s *statement) dropDatabase(drop *pg_query.DropdbStmt) {
 	if database.Name == s.Environment.Database {
 		fail(pgerrcode.ObjectInUse, "cannot drop the currently open database")
 	}
+	s.dropReplicationObjects(database)
 	for _, relation := range s.editor.ListTables(database.OID) {
 		s.editor.Remove(relation.OID)
 	}

@@ -37,6 +37,9 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	} else if tag, edit = dispatchTriggerStatement(s, node); tag != "" {
 		return tag, edit
 	}
+	if tag, edit = dispatchPublicationStatement(s, node); tag != "" {
+		return tag, edit
+	}
 	switch n := node.Node.(type) {
 	case *pg_query.Node_CreateStmt:
 		return "CREATE TABLE", func() { s.createTable(n.CreateStmt) }

@@ -198,6 +198,7 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 	}
 	dropTypes(inner, userTypes)
 	inner.dropDependentExtensions(namespace.GetObject().OID)
+	d.unpublishNamespace(namespace.GetObject().OID)
 	d.editor.Remove(namespace.GetObject().OID)
 	d.removeDefaultGrants(func(rule *schema.DefaultGrant) bool { return rule.Namespace == namespace.GetObject().OID })
 }
@@ -240,7 +241,12 @@ func (s *statement) listTruncatedTables(truncate *pg_query.TruncateStmt) (target
 // truncateTables gives the tables new, empty storage. The old storage is collected later.
 func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
 	for _, target := range s.listTruncatedTables(truncate) {
-		updateDescriptor(s, target, func(t *schema.Table) { s.assignStorage(t, true) })
+		updateDescriptor(s, target, func(t *schema.Table) {
+			s.assignStorage(t, true)
+			t.LastTruncation = schema.Truncation{
+				StorageID: t.PrimaryIndex().StorageID, Cascades: isCascade(truncate.Behavior), RestartsSequences: truncate.RestartSeqs,
+			}
+		})
 		s.emptiedTables = append(s.emptiedTables, target.OID)
 		if truncate.RestartSeqs {
 			for _, sequence := range s.editor.ListOwnedSequences(target.OID) {

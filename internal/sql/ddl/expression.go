@@ -125,6 +125,9 @@ func listRowExpressions(owner *schema.Table) (texts []*string) {
 	for i := range owner.Columns {
 		texts = append(texts, &owner.Columns[i].Generated)
 	}
+	for i := range owner.Publications {
+		texts = append(texts, &owner.Publications[i].Filter)
+	}
 	for i := range owner.Checks {
 		texts = append(texts, &owner.Checks[i].Expression)
 	}

@@ -73,8 +73,13 @@ func (s *statement) resolveDatabase(name string) *schema.Database {
 
 // resolveContainer returns the database or the namespace name. Every other kind is unsupported.
 func (s *statement) resolveContainer(kind pg_query.ObjectType, name string) schema.Descriptor {
-	if kind == pg_query.ObjectType_OBJECT_DATABASE {
+	switch kind {
+	case pg_query.ObjectType_OBJECT_DATABASE:
 		return s.resolveDatabase(name)
+	case pg_query.ObjectType_OBJECT_PUBLICATION:
+		return s.resolvePublication(name)
+	case pg_query.ObjectType_OBJECT_SUBSCRIPTION:
+		return s.resolveSubscription(name)
 	}
 	rejectIf(kind != pg_query.ObjectType_OBJECT_SCHEMA, "object type %s", getKeyword(kind))
 	return pgerror.Must(s.resolver.ResolveNamespace(name))

@@ -33,6 +33,8 @@ func (s *statement) changeOwner(descriptor schema.Descriptor, owner *schema.Role
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
 		case *schema.UserType:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
+		case *schema.Publication:
+			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.getDatabase(), schema.Create))
 		case *schema.Namespace:
 			s.requirePrivilege(s.getDatabase(), schema.Create)
 		case *schema.Database:
@@ -54,6 +56,7 @@ func (s *statement) requirePrivilegesOf(role *schema.Role) *schema.Role {
 
 // setOwner also transfers a table's sequences, and a database's namespace "public" if its owner has that.
 func (s *statement) setOwner(descriptor schema.Descriptor, owner *schema.Role) {
+	checkPublicationOwner(descriptor, owner)
 	updateDescriptor(s, descriptor, func(d schema.Descriptor) {
 		object := d.GetObject()
 		grants := object.Grants
@@ -84,6 +87,10 @@ func (s *statement) listLocalObjects() []schema.Descriptor {
 		case *schema.Database:
 			return false
 		case *schema.Namespace:
+			return d.Database != database
+		case *schema.Publication:
+			return d.Database != database
+		case *schema.Subscription:
 			return d.Database != database
 		case *schema.Routine:
 			return s.editor.GetNamespace(d.Namespace).Database != database
@@ -135,6 +142,11 @@ func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	for _, routine := range s.editor.ListRoutines(database) {
 		if slices.Contains(roles, routine.Owner) {
 			s.editor.Remove(routine.OID)
+		}
+	}
+	for _, publication := range s.editor.ListPublications(database) {
+		if slices.Contains(roles, publication.Owner) {
+			s.dropPublication(publication)
 		}
 	}
 	for _, namespace := range s.editor.ListNamespaces(database) {

@@ -59,7 +59,7 @@ func (s *statement) hasAdminOption(role *schema.Role) bool {
 
 // requireRoleManager follows PostgreSQL 16: CREATEROLE manages only the roles that it may grant.
 func (s *statement) requireRoleManager(role *schema.Role) {
-	if user := s.getUser(); !user.Superuser && !(user.CanCreateRole && s.hasAdminOption(role)) {
+	if user := s.getUser(); !user.Superuser && !(user.CanCreateRole && s.hasAdminOption(role) && !role.CanReplicate) {
 		fail(pgerrcode.InsufficientPrivilege, `permission denied to change role "%s"`, role.Name)
 	}
 }
@@ -130,7 +130,7 @@ func (s *statement) setRoleOptions(role *schema.Role, options map[string]*pg_que
 		case "bypassrls":
 			setAttribute(&role.BypassesRowSecurity, false)
 		case "isreplication":
-			rejectIf(isOn, "the role attribute REPLICATION")
+			setAttribute(&role.CanReplicate, false)
 		}
 	}
 	if role.OID == schema.RootRoleOID && !(role.Superuser && role.CanLogin) {

@@ -149,6 +149,11 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	switch event {
 	case parentDeleted:
 		r.action = r.OnDelete
+		if operation, changesChild := operationsOnDelete[r.action]; changesChild {
+			if err := checkReplicaIdentity(scope.Environment.Catalog, incoming.Child, operation); err != nil {
+				return nil, err
+			}
+		}
 	case parentMoved:
 		r.action = schema.Cascade
 	}

@@ -38,6 +38,13 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
+	operation := schema.PublishesUpdate
+	if len(statement.TargetList) == 0 {
+		operation = schema.PublishesDelete
+	}
+	if err := checkReplicaIdentity(scope.Environment.Catalog, w.table, operation); err != nil {
+		return nil, err
+	}
 	source, err := scope.BindSource(w.table, statement.Relation, statement.FromClause, statement.WhereClause)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,9 @@ func (n *insertion) compileConflict(
 			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	scope.RequirePrivilege(n.table, "UPDATE")
+	if err := checkReplicaIdentity(scope.Environment.Catalog, n.table, schema.PublishesUpdate); err != nil {
+		return nil, err
+	}
 	n.tracksRows = n.tracksRows || n.source != nil || len(n.rows) > 1
 	scope = scope.NewSibling()
 	scope.AddRowAt(n.table, alias, n.firstSlot)

@@ -33,7 +33,7 @@ func listSettings(settings map[string]string) []string {
 func (s *rowSet) addRole(role *schema.Role) row {
 	return s.add("oid", role.OID, "rolname", role.Name, "rolsuper", role.Superuser, "rolinherit", role.Inherit,
 		"rolcanlogin", role.CanLogin, "rolcreaterole", role.CanCreateRole, "rolcreatedb", role.CanCreateDatabase,
-		"rolbypassrls", role.BypassesRowSecurity)
+		"rolbypassrls", role.BypassesRowSecurity, "rolreplication", role.CanReplicate)
 }
 
 func addRoles(s *rowSet) {

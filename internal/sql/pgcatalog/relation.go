@@ -59,6 +59,8 @@ var rowSources = map[string]func(*rowSet){
 	"pg_am":        addAccessMethods,
 	"pg_collation": addCollations, "pg_tablespace": addTablespaces, "pg_language": addLanguages,
 	"pg_opclass": addOperatorClasses, "pg_extension": addExtensions, "pg_available_extensions": addAvailableExtensions,
+	"pg_publication": addPublications, "pg_publication_rel": addPublicationEntries, "pg_publication_tables": addPublicationTables,
+	"pg_publication_namespace": addPublishedNamespaces, "pg_subscription": addSubscriptions,
 	"pg_authid": addRolesWithVerifiers, "pg_operator": addOperators,
 
 	"schemata": addStandardSchemata, "tables": addStandardTables, "columns": addStandardColumns,

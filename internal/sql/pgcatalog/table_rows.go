@@ -33,7 +33,7 @@ func addClasses(s *rowSet) {
 			"reloptions", s.listStorageOptions(table), "relacl", chooseValue(table.Kind == schema.CompositeKind, types.Null, s.listACL(table)),
 			"reltype", chooseValue(table.Kind == schema.SequenceKind, 0, schema.GetRowTypeOID(table.OID)))
 		if table.Kind == schema.TableKind {
-			class.set("relam", heapMethodOID, "relreplident", "d",
+			class.set("relam", heapMethodOID, "relreplident", table.GetReplicaIdentityCode(),
 				"relrowsecurity", table.RowSecurity.IsEnabled, "relforcerowsecurity", table.RowSecurity.IsForced)
 			class.set("reltuples", types.NewFloat(float64(float32(s.session.EstimateRowCount(table.OID)))))
 		}
@@ -140,7 +140,7 @@ func addIndexes(s *rowSet) {
 			keys := attributes[:len(index.Columns)]
 			s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(attributes), "indnkeyatts", len(keys),
 				"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
-				"indisprimary", index == table.PrimaryIndex(),
+				"indisprimary", index == table.PrimaryIndex(), "indisreplident", index.IsReplicaIdentity,
 				"indkey", toVector(append(index.ListColumnIDs(), index.Include...)), "indoption", toVector(options),
 				"indcollation", toVector(mapSlice(keys, func(key types.Field) schema.OID {
 					return getCollation(key.Type)
@@ -274,6 +274,7 @@ func addDescriptions(s *rowSet) {
 			s.addDescription("pg_constraint", t.Constraint.OID, t.Constraint.Comment)
 		}
 	})
+	addReplicationDescriptions(s)
 	for _, routine := range s.listRoutines() {
 		s.addDescription("pg_proc", routine.OID, routine.Comment)
 	}

@@ -27,6 +27,8 @@ type Catalog struct {
 	userTypes map[OID]*UserType
 	// overloads has the routines of each name. The slices are immutable.
 	overloads map[qualifiedName][]*Routine
+	// publications is immutable, and ordered by OID.
+	publications []*Publication
 	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
 	unrepairedTables map[uint32]*Table
 	// outdatedIndexes has each index for which IsOutdated holds, by StorageID.
@@ -80,6 +82,10 @@ func listNames(descriptor Descriptor) []qualifiedName {
 		return []qualifiedName{{databaseScope, d.Name}}
 	case *Namespace:
 		return []qualifiedName{{d.Database, d.Name}}
+	case *Publication:
+		return []qualifiedName{getPublicationKey(d.Database, d.Name)}
+	case *Subscription:
+		return []qualifiedName{getSubscriptionKey(d.Database, d.Name)}
 	case *Routine:
 		return nil
 	case *UserType:
@@ -103,6 +109,9 @@ func (c *Catalog) add(descriptor Descriptor) {
 	}
 	for _, name := range listNames(descriptor) {
 		c.names[name] = descriptor
+	}
+	if publication, ok := descriptor.(*Publication); ok {
+		c.addPublication(publication)
 	}
 	if u, ok := descriptor.(*UserType); ok {
 		c.userTypes[u.OID], c.userTypes[cmp.Or(u.ArrayOID, u.OID)] = u, u
@@ -132,6 +141,9 @@ func (c *Catalog) remove(oid OID) {
 	}
 	for _, name := range listNames(descriptor) {
 		delete(c.names, name)
+	}
+	if publication, ok := descriptor.(*Publication); ok {
+		c.removePublication(publication)
 	}
 	if u, ok := descriptor.(*UserType); ok {
 		delete(c.userTypes, u.OID)

@@ -24,8 +24,8 @@ func NewRandomID() int64 { return 1 + rand.Int64N(math.MaxInt64) }
 // Edit starts a change to c.
 func (c *Catalog) Edit() *Editor {
 	next := &Catalog{Version: NewRandomID(), nextOID: c.nextOID, regions: c.regions, recoveryID: c.recoveryID,
-		descriptors: maps.Clone(c.descriptors),
-		names:       maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
+		descriptors: maps.Clone(c.descriptors), publications: c.publications,
+		names: maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
 		userTypes: maps.Clone(c.userTypes), unrepairedTables: maps.Clone(c.unrepairedTables),
 		outdatedIndexes: maps.Clone(c.outdatedIndexes), overloads: maps.Clone(c.overloads)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}

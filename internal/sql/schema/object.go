@@ -91,6 +91,7 @@ type Role struct {
 	Object
 	Superuser, CanLogin, CanCreateDatabase, CanCreateRole bool
 	BypassesRowSecurity                                   bool `json:",omitempty"`
+	CanReplicate                                          bool `json:",omitempty"`
 	// Inherit gives the role the privileges of the roles in MemberOf without SET ROLE.
 	Inherit bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedKey:serverKey", or "" without a password.

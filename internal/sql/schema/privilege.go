@@ -95,6 +95,10 @@ func GetNoun(descriptor Descriptor) string {
 			return "procedure"
 		}
 		return "function"
+	case *Publication:
+		return "publication"
+	case *Subscription:
+		return "subscription"
 	case *UserType:
 		return "type"
 	case *Table:

@@ -46,16 +46,18 @@ const (
 
 // document is the stored form of a descriptor or of the header. Go field names are part of the format.
 type document struct {
-	Version    int64      `json:",omitempty"`
-	NextOID    OID        `json:",omitempty"`
-	RecoveryID int64      `json:",omitempty"`
-	Regions    regionList `json:",omitzero"`
-	Database   *Database  `json:",omitempty"`
-	Namespace  *Namespace `json:",omitempty"`
-	Table      *Table     `json:",omitempty"`
-	UserType   *UserType  `json:"Enum,omitempty"`
-	Routine    *Routine   `json:",omitempty"`
-	Role       *Role      `json:",omitempty"`
+	Version      int64         `json:",omitempty"`
+	NextOID      OID           `json:",omitempty"`
+	RecoveryID   int64         `json:",omitempty"`
+	Regions      regionList    `json:",omitzero"`
+	Database     *Database     `json:",omitempty"`
+	Namespace    *Namespace    `json:",omitempty"`
+	Table        *Table        `json:",omitempty"`
+	UserType     *UserType     `json:"Enum,omitempty"`
+	Publication  *Publication  `json:",omitempty"`
+	Subscription *Subscription `json:",omitempty"`
+	Routine      *Routine      `json:",omitempty"`
+	Role         *Role         `json:",omitempty"`
 }
 
 func (c *Catalog) getHeader() document {
@@ -69,6 +71,7 @@ func (c *Catalog) setHeader(header document) {
 func newDocument(d Descriptor) document {
 	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d),
 		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d), Routine: castDescriptor[*Routine](d),
+		Publication: castDescriptor[*Publication](d), Subscription: castDescriptor[*Subscription](d),
 		UserType: castDescriptor[*UserType](d)}
 }
 
@@ -84,6 +87,10 @@ func (d document) getDescriptor() Descriptor {
 		return d.UserType
 	case d.Routine != nil:
 		return d.Routine
+	case d.Publication != nil:
+		return d.Publication
+	case d.Subscription != nil:
+		return d.Subscription
 	case d.Role != nil:
 		return d.Role
 	}

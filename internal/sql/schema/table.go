@@ -58,7 +58,14 @@ type Table struct {
 	Sequence *Sequence `json:",omitempty"`
 	// Change is the online schema change in progress. Readers ignore it.
 	Change *Change `json:",omitempty"`
-	Damage Damage  `json:",omitzero"`
+	// Publications lists those that name the table.
+	Publications    []PublicationEntry `json:",omitempty"`
+	ReplicaIdentity ReplicaIdentity    `json:",omitempty"`
+	// LastTruncation and CopiedStorageID tell a decoder why the primary index has new storage. The latter is from the last
+	// rewrite that was the only statement of its transaction.
+	LastTruncation  Truncation `json:",omitzero"`
+	CopiedStorageID uint32     `json:",omitempty"`
+	Damage          Damage     `json:",omitzero"`
 }
 
 // MaxColumnID bounds the columns of a table, dropped ones included, as in PostgreSQL.
@@ -138,7 +145,8 @@ type Index struct {
 	// UpgradedHomes has the homes in which the entries of an outdated index already have CurrentEvaluationVersion.
 	UpgradedHomes []kv.RegionID `json:",omitempty"`
 	// ConstraintOID is set if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
-	ConstraintOID OID `json:",omitempty"`
+	ConstraintOID     OID  `json:",omitempty"`
+	IsReplicaIdentity bool `json:",omitempty"`
 	// Hidden marks the primary index of a table without a primary key.
 	Hidden            bool   `json:",omitempty"`
 	Comment           string `json:",omitempty"`

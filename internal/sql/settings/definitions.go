@@ -90,6 +90,10 @@ var Definitions = []Definition{
 		Name: "max_staleness", DefaultValue: "0",
 		apply: acceptDuration(func(c *Values) *time.Duration { return &c.MaxStaleness }),
 	},
+	// The quota, the region and the shard of the replication slots that the session creates.
+	{Name: "max_slot_wal_keep_size", DefaultValue: "-1", apply: applySlotQuota, isRestricted: true},
+	{Name: SlotRegion, apply: acceptText},
+	{Name: "replication_slot_shard", apply: applySlotShard},
 	{Name: "role", DefaultValue: "none", apply: acceptText},
 	{Name: "search_path", DefaultValue: `"$user", public`, apply: applySearchPath},
 	{Name: replicationRole, DefaultValue: "origin", apply: applyReplicationRole},
@@ -106,6 +110,7 @@ var Definitions = []Definition{
 	{Name: "transaction_isolation", DefaultValue: "serializable", apply: applyIsolation},
 	{Name: "transaction_read_only", DefaultValue: "off", apply: acceptBoolean},
 	{Name: "unavailable_timeout", DefaultValue: "5s", apply: applyUnavailableTimeout},
+	{Name: "wal_sender_timeout", DefaultValue: "1min", apply: acceptDuration(func(c *Values) *time.Duration { return &c.SenderTimeout })},
 
 	// Settings of which one value is supported.
 	{Name: "array_nulls", DefaultValue: "on", apply: acceptOnly("array_nulls", "on", "true|yes|1")},
@@ -152,6 +157,7 @@ var Definitions = []Definition{
 	{Name: "xmloption", DefaultValue: "content", apply: acceptOneOf("content", "document")},
 
 	// Read-only settings. Session.GetSetting computes those without a default.
+	{Name: "data_directory_mode", DefaultValue: "0700"},
 	{Name: "in_hot_standby", DefaultValue: "off", IsReported: true},
 	{Name: "integer_datetimes", DefaultValue: "on", IsReported: true},
 	{Name: "is_superuser", IsReported: true},
@@ -162,12 +168,15 @@ var Definitions = []Definition{
 	{Name: "max_identifier_length", DefaultValue: "63"},
 	{Name: "max_index_keys", DefaultValue: "32"},
 	{Name: "max_prepared_transactions", DefaultValue: "0"},
+	{Name: "max_replication_slots", DefaultValue: "256"},
+	{Name: "max_wal_senders", DefaultValue: "256"},
 	{Name: "password_encryption", DefaultValue: "scram-sha-256"},
 	{Name: "regions"},
 	{Name: "regionsql_version", IsReported: true},
 	{Name: "server_encoding", DefaultValue: "UTF8", IsReported: true},
 	{Name: "server_version", DefaultValue: "15.0", IsReported: true},
 	{Name: "server_version_num", DefaultValue: "150000"},
+	{Name: "wal_level", DefaultValue: "logical"},
 }
 
 var definitionsByName = func() map[string]*Definition {
@@ -307,14 +316,44 @@ func applyFloatDigits(target *Values, value string) (string, error) {
 var memorySizePattern = regexp.MustCompile(`^([1-9]\d{0,6}) ?([kMG])B$`)
 
 // applyMemoryLimit accepts PostgreSQL's units, which are powers of 1024.
-func applyMemoryLimit(target *Values, value string) (string, error) {
+func applyMemoryLimit(target *Values, value string) (_ string, err error) {
+	target.MemoryLimit, err = parseSize(value)
+	return value, err
+}
+
+func parseSize(value string) (byteCount int64, err error) {
 	match := memorySizePattern.FindStringSubmatch(value)
 	if match == nil {
-		return "", errors.New("expected a size in kB, MB or GB")
+		return 0, errors.New("expected a size in kB, MB or GB")
 	}
 	count, err := strconv.ParseInt(match[1], 10, 64)
-	target.MemoryLimit = count << (10 * (strings.Index("kMG", match[2]) + 1))
+	return count << (10 * (strings.Index("kMG", match[2]) + 1)), err
+}
+
+// SlotRegion is the setting that limits new replication slots to one home.
+const SlotRegion = "replication_slot_region"
+
+// applySlotQuota takes -1 for the default, a tenth of each node's disk.
+func applySlotQuota(target *Values, value string) (_ string, err error) {
+	if target.SlotQuotaBytes = 0; value != "-1" {
+		target.SlotQuotaBytes, err = parseSize(value)
+	}
 	return value, err
+}
+
+var shardPattern = regexp.MustCompile(`^([1-9]\d{0,2})/([1-9]\d{0,2})$`)
+
+func applySlotShard(target *Values, value string) (string, error) {
+	target.SlotShardIndex, target.SlotShardCount = 0, 0
+	if match := shardPattern.FindStringSubmatch(value); match != nil {
+		number, _ := strconv.Atoi(match[1]) // The pattern bounds both numbers.
+		target.SlotShardIndex = number - 1
+		target.SlotShardCount, _ = strconv.Atoi(match[2])
+	}
+	if value != "" && target.SlotShardIndex >= target.SlotShardCount {
+		return "", errors.New("expected a shard number and a shard count, from 1/8 to 8/8 for example")
+	}
+	return value, nil
 }
 
 func applyTimeZone(target *Values, value string) (_ string, err error) {

@@ -29,6 +29,11 @@ const (
 // Values are the values of a session's settings. They are immutable once in use, so a
 // transaction or savepoint saves them by keeping the pointer.
 type Values struct {
+	// These apply to replication slots. A quota of zero is the default.
+	SlotQuotaBytes                 int64
+	SlotShardIndex, SlotShardCount int
+	SenderTimeout                  time.Duration
+
 	// texts holds the canonical text of the settings that were changed, by lower-case name.
 	texts map[string]string
 

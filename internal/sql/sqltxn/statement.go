@@ -82,6 +82,8 @@ func (t *Transaction) ContinueStatement(options kv.StatementOptions) {
 func (t *Transaction) chooseSnapshot(start StatementStart, isFirst bool) kv.SnapshotRequirement {
 	mayDefer := !start.MayWrite && start.Staleness == 0
 	switch {
+	case t.importedSnapshot != 0:
+		return kv.AnySnapshot
 	case isFirst && start.Staleness == 0 && t.IsDumping():
 		return kv.FixedSnapshot
 	case t.isSnapshotOutdated && mayDefer:

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
@@ -84,6 +85,9 @@ type block struct {
 	// savepoints is shared with retryState.transactionStart, so its elements are never overwritten.
 	savepoints []Savepoint
 	Cursors    StoredCursors
+	// importedSnapshot, unless zero, is the snapshot of every kv.Txn. endCalls are the arguments of CallAtEnd.
+	importedSnapshot hlc.Timestamp
+	endCalls         []func()
 
 	// IsAdmitted is set once admission control has decided on the transaction.
 	IsAdmitted bool
@@ -150,7 +154,7 @@ func (t *Transaction) StartChained(modes Modes) {
 
 // SetReadOnly changes the setting transaction_read_only.
 func (t *Transaction) SetReadOnly(isReadOnly bool) error {
-	if t.isReadOnly && !isReadOnly && t.HasSnapshot() {
+	if t.isReadOnly && !isReadOnly && (t.HasSnapshot() || t.importedSnapshot != 0) {
 		return pgerror.New(pgerrcode.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
 	}
 	if t.isReadOnly && !isReadOnly && len(t.savepoints) > 0 {
@@ -171,6 +175,15 @@ func (t *Transaction) SetDeferrable(isDeferrable bool) error {
 	return nil
 }
 
+// ImportSnapshot makes a block that has used no data read-only, and fixes its snapshot, which stays pinned until its end.
+func (t *Transaction) ImportSnapshot(timestamp hlc.Timestamp) error {
+	t.importedSnapshot = timestamp
+	return t.SetReadOnly(true)
+}
+
+// CallAtEnd arranges for call to run once the transaction has committed or rolled back.
+func (t *Transaction) CallAtEnd(call func()) { t.endCalls = append(t.endCalls, call) }
+
 // CheckWritable returns 25006 for command if the transaction is read-only.
 func (t *Transaction) CheckWritable(command string) error {
 	if t.isReadOnly {
@@ -184,6 +197,7 @@ func (t *Transaction) beginTxn(options kv.TxnOptions) {
 	allowsWrites := func(restorable Savepoint) bool { return !restorable.isReadOnly }
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && !slices.ContainsFunc(t.savepoints, allowsWrites)
 	options.ProcessID, options.SchemaUser, options.Receipt = t.ProcessID, &t.Schema, t.Request.Receipt
+	options.Snapshot = t.importedSnapshot
 	// A hot row refuses only interactive transactions (53400). HasSentCommit covers the blocks that could not be replayed.
 	options.IsInteractive = t.phase == Explicit && !t.isPipelined && !t.client.HasSentCommit(false)
 	t.Schema.used.Reset()
@@ -282,6 +296,9 @@ func (t *Transaction) end(final *settings.Values) {
 	}
 	t.Notifications.rollBackTo(notificationMark{})
 	t.settings.Replace(final, final)
+	for _, call := range t.endCalls {
+		call()
+	}
 	t.block, t.Schema.schemaChanges, t.Sequences.created = block{phase: Idle}, schemaChanges{}, nil
 	t.execution.TemporaryFiles.CloseAll()
 	t.Locks.ReleaseAfter(0)

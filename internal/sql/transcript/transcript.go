@@ -103,7 +103,7 @@ func CompareWithPostgres(t *testing.T, statements []string) {
 
 // ConnectToPostgres returns a connection to a new PostgreSQL server.
 func ConnectToPostgres(t *testing.T) *pgx.Conn {
-	server, err := postgres.Start(t.Context(), postgres.Config{})
+	server, err := postgres.Start(t.Context(), postgres.Config{Settings: map[string]string{"wal_level": "logical"}})
 	if err != nil {
 		t.Fatal(err)
 	}

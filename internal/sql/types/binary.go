@@ -26,6 +26,9 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 			// A column has such a value if a recovery of the global group has lost its widening (S21).
 			pgerror.Raise(NewRangeError(t))
 		}
+		if t.OID == LSNOID {
+			return binary.BigEndian.AppendUint64(buffer, v.LSN())
+		}
 		return appendBigEndian(buffer, uint64(v.first), t.Size())
 	case FloatKind:
 		if t.OID == Float4OID {
@@ -212,6 +215,8 @@ func parseIntKindBinary(t Type, data []byte) (Value, error) {
 	}
 	v := NewInt(int64(binary.BigEndian.Uint64(data)))
 	switch {
+	case t.OID == LSNOID:
+		return NewLSN(uint64(v.first)), nil
 	case t.OID == TimeOID && (v.first < 0 || v.first > MicrosecondsPerDay):
 		return Null, NewRangeError(t)
 	case t.OID != Int8OID && v.IsFiniteTimestamp():

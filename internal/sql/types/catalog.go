@@ -45,6 +45,7 @@ const (
 	AnyElementOID         OID = 2283
 	AnyNonArrayOID        OID = 2776
 	UUIDOID               OID = 2950
+	LSNOID                OID = 3220
 	AnyEnumOID            OID = 3500
 	TSVectorOID           OID = 3614
 	TSQueryOID            OID = 3615
@@ -98,6 +99,7 @@ var (
 	TSVector           = newType(TSVectorOID)
 	RegConfig          = newType(RegConfigOID)
 	RegDictionary      = newType(RegDictionaryOID)
+	LSN                = newType(LSNOID)
 	JSONB              = newType(JSONBOID)
 	RegNamespace       = newType(RegNamespaceOID)
 	RegRole            = newType(RegRoleOID)
@@ -189,6 +191,7 @@ var scalarInfos = []Info{
 	{AnyElementOID, "anyelement", "anyelement", 4, PseudoCategory, NullKind, 0, 0, false},
 	{AnyNonArrayOID, "anynonarray", "anynonarray", 4, PseudoCategory, NullKind, 0, 0, false},
 	{UUIDOID, "uuid", "uuid", 16, UserCategory, UUIDKind, 2951, 0, false},
+	{LSNOID, "pg_lsn", "pg_lsn", 8, UserCategory, IntKind, 3221, 0, false},
 	{AnyEnumOID, "anyenum", "anyenum", 4, PseudoCategory, NullKind, 0, 0, false},
 	{TSVectorOID, "tsvector", "tsvector", -1, UserCategory, StringKind, 3643, 0, false},
 	{TSQueryOID, "tsquery", "tsquery", -1, UserCategory, StringKind, 3645, 0, false},

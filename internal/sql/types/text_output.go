@@ -56,6 +56,8 @@ func appendIntKindText(buffer []byte, env *Env, t Type, v Value) []byte {
 		return append(buffer, "ft"[v.first&1])
 	case DateOID, TimestampOID, TimestampTZOID:
 		return appendDateTimeText(buffer, env, t, v, false)
+	case LSNOID:
+		return appendLSN(buffer, v)
 	case TimeOID:
 		return appendClock(buffer, uint64(v.first))
 	default:

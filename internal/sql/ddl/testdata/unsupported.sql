@@ -19,8 +19,8 @@ SET enable_seqscan = on;
 --> ERROR 0A000: configuration parameter "enable_seqscan" is not supported
 SET deadlock_timeout = '1s';
 --> ERROR 0A000: configuration parameter "deadlock_timeout" is not supported
-SHOW wal_level;
---> ERROR 0A000: configuration parameter "wal_level" is not supported
+SHOW wal_buffers;
+--> ERROR 0A000: configuration parameter "wal_buffers" is not supported
 CREATE VIEW constants AS SELECT 1 AS n;
 --> CREATE VIEW
 ALTER VIEW constants ALTER n SET DEFAULT 2;
@@ -45,7 +45,7 @@ SELECT NULL::exports;
 --> ERROR 42704: type "exports" does not exist
 SET enable_magic = on;
 --> ERROR 42704: unrecognized configuration parameter "enable_magic"
-SELECT current_setting('wal_level', true);
+SELECT current_setting('wal_buffers', true);
 --> NULL
 ALTER VIEW constants ADD m int;
 --> ERROR 42809: "constants" is not a table

@@ -1,5 +1,5 @@
 -- 0A000 is catchable.
-DO $$ BEGIN CREATE PUBLICATION p; EXCEPTION WHEN feature_not_supported THEN RAISE NOTICE 'caught'; END $$
+DO $$ BEGIN CREATE RULE r AS ON INSERT TO t DO NOTHING; EXCEPTION WHEN feature_not_supported THEN RAISE NOTICE 'caught'; END $$
 --> NOTICE: caught
 --> DO
 -- No handler catches a timeout.

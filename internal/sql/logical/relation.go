@@ -1,0 +1,203 @@
+package logical
+
+import (
+	"slices"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/changelog"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
+)
+
+// relation is a published table in one catalog. Its methods raise their errors.
+type relation struct {
+	catalog *schema.Catalog
+	table   *schema.Table
+	// entries has the table's membership in each requested publication. operations is their union.
+	entries    []schema.PublicationEntry
+	operations schema.Operations
+
+	// The other fields are set by compile.
+	decoder *table.Decoder
+	// ordinals lists the published columns. isIdentity is parallel to the table's columns.
+	ordinals   []int
+	isIdentity []bool
+	// hasIdentityKey is false if the identity is the whole row, or nothing.
+	hasIdentityKey bool
+	uniqueKeys     []uniqueKey
+	oldRow, newRow []types.Value
+	// filters is parallel to entries, and has nil for one without a row filter.
+	filters     []exec.Expr
+	filterState *exec.State
+	filterSlot  int
+}
+
+// uniqueKey describes a unique secondary index.
+type uniqueKey struct {
+	// ordinals are the columns on which its entries depend. keyOrdinals are the plain columns of its key.
+	ordinals, keyOrdinals []int
+	areNullsEqual         bool
+}
+
+type relationSet map[changelog.IndexID]*relation
+
+func getIndexID(published *schema.Table) changelog.IndexID {
+	return changelog.NewIndexID(published.PrimaryIndex().Keyspace, published.PrimaryIndex().StorageID)
+}
+
+// listRelations returns the tables of database that publications have.
+func listRelations(catalog *schema.Catalog, database schema.OID, publications []*schema.Publication) relationSet {
+	relations := relationSet{}
+	for _, candidate := range catalog.ListTables(database) {
+		r := &relation{catalog: catalog, table: candidate}
+		for _, publication := range publications {
+			if entry, isPublished := publication.FindEntry(candidate); isPublished {
+				r.entries, r.operations = append(r.entries, entry), r.operations|publication.Operations
+			}
+		}
+		if len(r.entries) > 0 {
+			relations[getIndexID(candidate)] = r
+		}
+	}
+	return relations
+}
+
+func (r *relation) getNamespaceName() string { return r.catalog.GetNamespace(r.table.Namespace).Name }
+
+// compile does nothing after its first call.
+func (r *relation) compile(d *Decoder) {
+	if r.decoder != nil {
+		return
+	}
+	layout := table.NewLayout(r.table, r.catalog.GetRegions(d.InitialRegions))
+	r.oldRow, r.newRow = make([]types.Value, layout.Width), make([]types.Value, layout.Width)
+	r.isIdentity = make([]bool, len(r.table.Columns))
+	index := r.table.FindIdentityIndex()
+	r.hasIdentityKey = index != nil
+	for ordinal, column := range r.table.Columns {
+		if r.publishesColumn(&column, d.plugin.hasGeneratedColumns()) {
+			r.ordinals = append(r.ordinals, ordinal)
+		}
+		r.isIdentity[ordinal] = r.table.ReplicaIdentity == schema.FullIdentity ||
+			index != nil && slices.Contains(index.ListColumnIDs(), column.ID)
+	}
+	for _, secondary := range r.table.Indexes[1:] {
+		if secondary.Unique {
+			r.uniqueKeys = append(r.uniqueKeys, r.newUniqueKey(&secondary))
+		}
+	}
+	r.compileFilters(d)
+	r.decoder = layout.Primary().NewFullDecoder()
+}
+
+func (r *relation) publishesColumn(column *schema.Column, hasGeneratedColumns bool) bool {
+	if column.Hidden || column.Generated != "" && !hasGeneratedColumns {
+		return false
+	}
+	isListed := func(entry schema.PublicationEntry) bool {
+		return len(entry.Columns) == 0 || slices.Contains(entry.Columns, column.ID)
+	}
+	for _, entry := range r.entries[1:] {
+		if isListed(entry) != isListed(r.entries[0]) {
+			pgerror.Raise(pgerror.Unsupported(`using different column lists for table "%s.%s" in different publications`,
+				r.getNamespaceName(), r.table.Name))
+		}
+	}
+	return isListed(r.entries[0])
+}
+
+func (r *relation) newUniqueKey(index *schema.Index) (key uniqueKey) {
+	expressions := []string{index.Predicate}
+	key.areNullsEqual = index.NullsNotDistinct
+	for _, column := range index.Columns {
+		if expressions = append(expressions, column.Expression); column.Expression == "" {
+			key.keyOrdinals = append(key.keyOrdinals, r.table.GetOrdinal(column.Column))
+		}
+	}
+	key.ordinals = slices.Clone(key.keyOrdinals)
+	for _, text := range slices.DeleteFunc(expressions, func(text string) bool { return text == "" }) {
+		for _, name := range pgerror.Must(parse.ListColumnNames(text)) {
+			if ordinal := r.table.FindColumn(name); ordinal >= 0 {
+				key.ordinals = append(key.ordinals, ordinal)
+			}
+		}
+	}
+	return key
+}
+
+func (r *relation) compileFilters(d *Decoder) {
+	if !slices.ContainsFunc(r.entries, func(entry schema.PublicationEntry) bool { return entry.Filter != "" }) {
+		return
+	}
+	environment := *d.Environment
+	environment.Catalog = r.catalog
+	scope := plan.NewScope(&environment)
+	r.filterSlot, r.filters = scope.AddRow(r.table, r.table.Name), make([]exec.Expr, len(r.entries))
+	for i, entry := range r.entries {
+		if entry.Filter != "" {
+			r.filters[i] = pgerror.Must(scope.CompileStoredCondition(entry.Filter))
+		}
+	}
+	r.filterState = scope.NewState(d.Context)
+}
+
+// decodeRow returns nil for an absent row.
+func (r *relation) decodeRow(key []byte, stored kv.Row, row []types.Value) []types.Value {
+	if stored == nil {
+		return nil
+	}
+	pgerror.Raise(r.decoder.Decode(key, stored, row))
+	return row
+}
+
+// publishesRow reports whether a publication of operation has row.
+func (r *relation) publishesRow(operation schema.Operations, row []types.Value) bool {
+	if r.filters == nil {
+		return r.operations&operation != 0
+	}
+	copy(r.filterState.Slots[r.filterSlot:], row[:len(r.table.Columns)])
+	for i, filter := range r.filters {
+		if r.entries[i].Operations&operation == 0 {
+			continue
+		}
+		if filter == nil || pgerror.Must(filter.Eval(r.filterState)).Bool() {
+			return true
+		}
+	}
+	return false
+}
+
+func differsIn(oldRow, newRow []types.Value, ordinals []int) bool {
+	return slices.ContainsFunc(ordinals, func(ordinal int) bool { return !isSameValue(oldRow[ordinal], newRow[ordinal]) })
+}
+
+func isSameValue(a, b types.Value) bool {
+	if a.IsNull() || b.IsNull() {
+		return a.IsNull() && b.IsNull()
+	}
+	return types.Equal(a, b)
+}
+
+// needsOldRow reports whether an update must carry the old identity.
+func (r *relation) needsOldRow(oldRow, newRow []types.Value) bool {
+	if !r.hasIdentityKey {
+		return r.table.ReplicaIdentity == schema.FullIdentity
+	}
+	for ordinal, isIdentity := range r.isIdentity {
+		if isIdentity && !isSameValue(oldRow[ordinal], newRow[ordinal]) {
+			return true
+		}
+	}
+	return false
+}
+
+// canSplitUpdates reports whether a consumer can apply an update as a deletion and an insertion.
+func (r *relation) canSplitUpdates() bool {
+	const both = schema.PublishesDelete | schema.PublishesInsert
+	return r.operations&both == both && slices.Contains(r.isIdentity, true)
+}
