@@ -47,6 +47,8 @@ type StatementProfile struct {
 	HasWaited atomic.Bool
 	// UncontendedHolds predicts that the statement's escrow updates meet no exact lock.
 	UncontendedHolds Predictor
+	// BeginsWriter predicts that a block which begins with the statement commits writes, without a conflict.
+	BeginsWriter Predictor
 	// RepeatedScan predicts that a later statement scans the span of this one's first scan again, without locks.
 	RepeatedScan Predictor
 	// RepeatedColumns is the ColumnSet of the latest such scan.

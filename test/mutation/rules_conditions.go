@@ -9,7 +9,7 @@ var readSetMutations = []mutation{
 	{"kv/txn", "TestS7GuardSurvivesSavepointRollback", "kv/txn/conditions.go",
 		"isRolledBack = true", "isRolledBack = false"},
 	{"kv/txn", "TestGrantThatNeedsARestockMovesTheSnapshot", "kv/txn/escrow.go",
-		"response.LastChange > t.snapshot.timestamp", "false"},
+		"response.LastChange > t.getValidTimestamp()", "false"},
 	{"kv/txn", "TestCommitWithoutWritesVerifiesRequiredLocks", "kv/txn/required_locks.go",
 		"len(t.locks.required) == 0", "true"},
 	{"server", "TestLockingScanNoticesDeletionAndIdenticalInsertion", "kv/txn/recheck.go",

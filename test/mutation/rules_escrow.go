@@ -55,7 +55,7 @@ var escrowMutations = []mutation{
 	{"kv/regional", "TestViolatedResponseHasNoUndecidedRow", "kv/replica/locking_read.go",
 		"!r.State.IsDecided(probe)", "false"},
 	{"kv/regional", "TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt", "kv/regional/escrow.go",
-		"probe.Timestamp.Add(m.MaxOffset)", "probe.Timestamp"},
+		"probe.Timestamp.Add(o.request.SnapshotLag+m.MaxOffset)", "probe.Timestamp"},
 	{"kv/regional", "TestS11ReadAtCommitAgreesWithRealTime", "kv/regional/read_at_commit.go",
 		"m.Leader.Locks.HasEffectiveLock(key)", "false"},
 	{"kv/regional", "TestS11ReadAtCommitAgreesWithRealTime", "kv/regional/read_at_commit.go",

@@ -6,6 +6,6 @@ var roundTripMutations = []mutation{
 	{"kv/txn", "TestS7DeferredConditionIsValidated", "kv/txn/commit.go", "t.verifyReplacedConditions(ctx)", "error(nil)"},
 	{"kv/txn", "TestConcurrentBuyersOfTheLastUnitsRarelyFail", "kv/txn/deferred_hold.go", "*int64(count.Add(1))", ""},
 	{"kv/txn", "TestS26DeferralSeesEveryAcknowledgedCommit", "kv/txn/deferred_hold.go", " | hold.write.Hold.GetColumns()", ""},
-	{"kv/txn", "TestHoldIsNotDeferredOnARowThatHasChangedSinceTheSnapshot", "kv/txn/deferred_hold.go", " || c.Response.LastChange > t.snapshot.timestamp", ""},
+	{"kv/txn", "TestHoldIsNotDeferredOnARowThatHasChangedSinceTheSnapshot", "kv/txn/deferred_hold.go", " || c.Response.LastChange > t.getValidTimestamp()", ""},
 	{"kv/txn", "TestOnlyTheLockingScanOfARepeatedSpanLocks", "kv/txn/repeated_scan.go", "options.Lock != kv.NoLock || options.LockShared:", "options.LockShared:"},
 }

@@ -78,6 +78,8 @@ type ReadRequest struct {
 	ObservedTimestamp hlc.Timestamp
 	// MaySkipPrepares lets a leader answer below prepares that cannot have been acknowledged (S18).
 	MaySkipPrepares bool
+	// AllowsFollower lets a follower answer as of its lease (S26).
+	AllowsFollower bool
 
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
@@ -124,7 +126,7 @@ func (r *ReadRequest) TakesLocks() bool {
 // The later pages of a scan would often meet a pending write there, after their work is done.
 func (r *ReadRequest) SuitsFollower() bool {
 	isLaterPage := len(r.Cursors) > 0 && r.Cursors[0].Limit > MaxInlineScanRows
-	return r.MaySkipPrepares && r.UncertaintyLimit > r.Timestamp && !r.TakesLocks() && len(r.Checks) == 0 && !isLaterPage
+	return r.AllowsFollower && r.UncertaintyLimit > r.Timestamp && !r.TakesLocks() && len(r.Checks) == 0 && !isLaterPage
 }
 
 // Route implements Request.
@@ -149,6 +151,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.UncertaintyLimit)
 	codec.Int(c, &r.ObservedTimestamp)
 	codec.Bool(c, &r.MaySkipPrepares)
+	codec.Bool(c, &r.AllowsFollower)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.LockRows)
 	codeColumns(c, &r.UsedColumns)

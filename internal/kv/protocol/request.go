@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -35,6 +36,8 @@ type EscrowRequest struct {
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
+	// SnapshotLag is how far a read at a follower has put Snapshot below the transaction's start (S26).
+	SnapshotLag time.Duration
 	// IsGlobalTxn is set if the transaction will commit through the global log.
 	IsGlobalTxn bool
 	// ReportsStall allows the status Stalled.
@@ -62,6 +65,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.ReadsAtCommit)
 	codec.Bool(c, &r.AddsUpdateLock)
 	codec.Int(c, &r.Snapshot)
+	codec.Int(c, &r.SnapshotLag)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)
 	r.Priority.Code(c)

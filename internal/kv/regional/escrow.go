@@ -176,7 +176,7 @@ func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.W
 	}
 	// Commits within the clock bound may have been acknowledged before the transaction began (S5).
 	uncertain, areBounded := m.Versions.AppendChangeBounds(make([]kv.ChangeBound, 0, 4), write.Key,
-		write.Hold.GetColumns(), probe.Timestamp, probe.Timestamp.Add(m.MaxOffset))
+		write.Hold.GetColumns(), probe.Timestamp, probe.Timestamp.Add(o.request.SnapshotLag+m.MaxOffset))
 	return areBounded && m.Leader.Locks.WouldGrantOn(owner, write, row, uncertain)
 }
 

@@ -84,7 +84,7 @@ func (t *transaction) condenseReads() {
 	for kind, cover := range covers {
 		for _, span := range cover.ListSpans() {
 			t.reads.spans = append(t.reads.spans, protocol.Read{
-				Span: span, Columns: kind.columns, Predicate: kind.predicate, Timestamp: t.snapshot.timestamp,
+				Span: span, Columns: kind.columns, Predicate: kind.predicate, Timestamp: t.getValidTimestamp(),
 			})
 		}
 	}

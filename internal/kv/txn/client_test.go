@@ -87,14 +87,20 @@ func (c *client) put(key []byte, value int64) *client {
 }
 
 // reserve subtracts quantity if that much is left.
-func (c *client) reserve(key []byte, quantity int64) (result kv.EscrowResult) {
+func (c *client) reserve(key []byte, quantity int64) kv.EscrowResult {
 	c.cluster.Helper()
+	result, err := c.tryReserve(key, quantity)
+	c.cluster.expectCode(err, "")
+	return result
+}
+
+func (c *client) tryReserve(key []byte, quantity int64) (result kv.EscrowResult, err error) {
 	guard := kv.Condition{Terms: []kv.Term{{Column: valueColumn, Coefficient: 1}}, Minimum: quantity}
-	c.cluster.expectCode(c.runStatement(func() (err error) {
+	err = c.runStatement(func() (err error) {
 		result, err = c.Add(c.cluster.Context(), &kv.Escrow{Key: key, Delta: newRow(-quantity), Guards: []kv.Condition{guard}})
 		return err
-	}), "")
-	return result
+	})
+	return result, err
 }
 
 func (c *client) scan(template kv.Scan) (values []int64) {

@@ -100,7 +100,7 @@ func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, n
 	}
 	c := newReadCall(&protocol.ReadRequest{
 		Group: group, Columns: kv.Existence | hold.write.Hold.GetColumns() | protocol.GetConditionColumns(hold.thresholds),
-		Timestamp: now, UncertaintyLimit: host.Clock.GetUncertaintyLimit(), MaySkipPrepares: true, Txn: t.id,
+		Timestamp: now, UncertaintyLimit: host.Clock.GetUncertaintyLimit(), AllowsFollower: true, Txn: t.id,
 	})
 	defer c.release()
 	if !c.read.SuitsFollower() || host.Clock.Check() != nil || !t.gateway.isClockConfirmed(now) {
@@ -111,7 +111,7 @@ func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, n
 		c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{voter}}
 	}
 	err := t.calls.RunCalls(ctx, []*call{&c.call}, router.CallOptions{Retry: router.RetryNever})
-	if err != nil || c.Response.Status != protocol.OK || c.Response.LastChange > t.snapshot.timestamp {
+	if err != nil || c.Response.Status != protocol.OK || c.Response.LastChange > t.getValidTimestamp() {
 		return nil, err
 	}
 	return c.Response.Rows[0], nil

@@ -191,7 +191,7 @@ func (c *client) checkOut(profiles *[3]kv.StatementProfile, cart kv.Span, stockK
 	c.commit()
 }
 
-func TestCheckoutMakesFiveCallsWhateverItsSize(t *testing.T) {
+func TestCheckoutMakesThreeCallsWhateverItsSize(t *testing.T) {
 	for _, lineCount := range []int{1, 12} {
 		runCluster(t, nil, func(c *testCluster) {
 			const roundTrip = 2 * time.Millisecond
@@ -212,13 +212,14 @@ func TestCheckoutMakesFiveCallsWhateverItsSize(t *testing.T) {
 				shopper.commit()
 				time.Sleep(closeInterval)
 				c.logs[groupA].grantLease()
+				c.logs[groupB].grantLease()
 				elapsed := measureDuration(func() {
 					c.begin(3).checkOut(&profiles, cartSpan, stockKeys, newKey(partitionB, fmt.Sprint("order", order)))
 				})
 				callCounts = append(callCounts, int(elapsed/roundTrip))
 			}
 			expectEqual(c, "calls before the statements have learned", callCounts[1], lineCount+5)
-			expectEqual(c, "calls afterwards", callCounts[kv.MinPredictorHits], 5)
+			expectEqual(c, "calls afterwards", callCounts[kv.MinPredictorHits], 3)
 			expectEqual(c, "stock", c.read(2, stockKeys[0]), int64(deepStock-len(callCounts)))
 		})
 	}

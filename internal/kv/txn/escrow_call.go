@@ -53,7 +53,8 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		request = new(protocol.EscrowRequest)
 	}
 	*request = protocol.EscrowRequest{
-		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot.timestamp,
+		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write,
+		Snapshot: t.getValidTimestamp(), SnapshotLag: t.snapshot.timestamp.Sub(t.getValidTimestamp()),
 		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
 		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
 		AddsUpdateLock: c.addsUpdateLock,
@@ -94,7 +95,7 @@ func (t *transaction) takeQueuedHold(hold *escrowCall) *escrowCall {
 	queued := t.statement.queuedHolds[index]
 	t.statement.queuedHolds = slices.Delete(t.statement.queuedHolds, index, index+1)
 	// A response says whether the grant is valid at the snapshot of its request.
-	isOutdated := queued.Response != nil && queued.getRequest().Snapshot != t.snapshot.timestamp
+	isOutdated := queued.Response != nil && queued.getRequest().Snapshot != t.getValidTimestamp()
 	if isOutdated || !reflect.DeepEqual(queued.holdRequest, hold.holdRequest) {
 		return hold
 	}

@@ -20,18 +20,18 @@ type joinedRead struct {
 
 // readParameters are the fields, besides the keys, on which a successful read without locks depends.
 type readParameters struct {
-	txn                         protocol.TxnID
-	group                       kv.GroupID
-	columns                     kv.ColumnSet
-	timestamp, uncertaintyLimit hlc.Timestamp
-	maySkipPrepares             bool
-	rowMemory                   *arena.Arena[byte]
+	txn                             protocol.TxnID
+	group                           kv.GroupID
+	columns                         kv.ColumnSet
+	timestamp, uncertaintyLimit     hlc.Timestamp
+	maySkipPrepares, allowsFollower bool
+	rowMemory                       *arena.Arena[byte]
 }
 
 func getReadParameters(read *protocol.ReadRequest) readParameters {
 	return readParameters{
 		read.Txn, read.Group, read.Columns, read.Timestamp, read.UncertaintyLimit, read.MaySkipPrepares,
-		read.Memory.Bytes,
+		read.AllowsFollower, read.Memory.Bytes,
 	}
 }
 

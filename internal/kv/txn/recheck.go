@@ -52,7 +52,7 @@ func (t *transaction) findChangedReadSince(ctx context.Context, reads []protocol
 	for _, c := range batch.calls {
 		isSame := c.Response.Status == protocol.OK
 		if c.Response.Status == protocol.TooOld && !slices.ContainsFunc(c.read.Checks, t.mayDifferFromSnapshot) {
-			if isSame, err = t.compareReads(ctx, c.read.Checks, origin, target); err != nil {
+			if isSame, err = t.compareChecks(ctx, c.read.Checks, origin, target); err != nil {
 				return nil, err
 			}
 		}
@@ -93,10 +93,31 @@ func (t *transaction) failIfGlobalReadChanged() error {
 	return nil
 }
 
-// mayDifferFromSnapshot reports whether read may have returned other rows than the snapshot has. Comparing
-// the snapshot with a later one then proves nothing about read.
+// isBelowSnapshot reports whether read is valid at the end of the validity interval, but perhaps not at the snapshot.
+func (t *transaction) isBelowSnapshot(read protocol.Read) bool {
+	return t.reads.validity.hasSkipped() && read.Timestamp < t.snapshot.timestamp
+}
+
+// compareChecks is compareReads, from the end of the validity interval for the checks that lie below the snapshot.
+func (t *transaction) compareChecks(ctx context.Context, checks []protocol.Read, origin, target hlc.Timestamp) (bool, error) {
+	var below, others []protocol.Read
+	for _, check := range checks {
+		if origin == t.snapshot.timestamp && t.isBelowSnapshot(check) {
+			below = append(below, check)
+		} else {
+			others = append(others, check)
+		}
+	}
+	if isSame, err := t.compareReads(ctx, below, t.getValidTimestamp(), target); !isSame {
+		return false, err
+	}
+	return t.compareReads(ctx, others, origin, target)
+}
+
+// mayDifferFromSnapshot reports whether read may have returned other rows than any pinned timestamp has. Comparing
+// that with a later one then proves nothing about read.
 func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
-	if t.reads.validity.hasSkipped() && read.Timestamp < t.snapshot.timestamp {
+	if t.isBelowSnapshot(read) && !t.reads.validity.isEndPinned {
 		return true
 	}
 	return t.reads.aheadOfSnapshotFrom != 0 && read.Timestamp >= t.reads.aheadOfSnapshotFrom

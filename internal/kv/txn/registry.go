@@ -17,6 +17,7 @@ const (
 	// targetPin is where the snapshot is moving to.
 	targetPin
 	refreshTargetPin
+	validityEndPin
 	pinCount
 )
 

@@ -120,7 +120,8 @@ func (t *transaction) tryReusePage(first *recordedScan, scan *kv.Scan, options k
 	if first.profile.RepeatedColumns.Load() != uint64(columns) {
 		first.profile.RepeatedColumns.Store(uint64(columns))
 	}
-	if first.keptAt != t.snapshot.timestamp || columns&^first.columns != 0 {
+	// A page from below the snapshot may have changed if the validity interval has ended since.
+	if first.keptAt != t.snapshot.timestamp || first.readAt < t.getValidTimestamp() || columns&^first.columns != 0 {
 		return false
 	}
 	cursor := first.cursor

@@ -83,6 +83,7 @@ func (t *transaction) recordOutcome() {
 	t.session.lastFailure = retryHistory{}
 	t.evaluateLearnedLocks()
 	t.learnFromConflict()
+	t.recordWriterOutcome()
 	if pgerror.IsRetryable(t.failure) || t.statement.hasFailedFetch {
 		t.session.lastFailure = t.retry.getHistoryAfter(t.id.Start, t.failure, t.routing.readsAtLeaders && t.hasOnlyRead())
 	}

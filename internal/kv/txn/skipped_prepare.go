@@ -17,14 +17,29 @@ type validityInterval struct {
 	lastChange hlc.Timestamp
 	// skippedPrepare, if set, is the first timestamp after it.
 	skippedPrepare hlc.Timestamp
+	// isEndPinned is set while the interval's last timestamp is pinned, and each read below the snapshot is valid there.
+	isEndPinned    bool
+	hasEverSkipped bool
 }
 
 func (v *validityInterval) hasSkipped() bool { return v.skippedPrepare != 0 }
 
-// maySkipPrepares is false after a restart, so that skipping causes at most one.
 func (t *transaction) maySkipPrepares() bool {
+	return t.options.IsSingleQuery && t.mayReadBelowSnapshot()
+}
+
+// mayReadBelowSnapshot is false after a restart, so that skipping causes at most one.
+func (t *transaction) mayReadBelowSnapshot() bool {
 	needsExactSnapshot := t.snapshot.isFixed() || t.statement.exposesSnapshot
-	return t.options.IsSingleQuery && t.retry.restartCount == 0 && !t.snapshot.isStale() && !needsExactSnapshot
+	return t.retry.restartCount == 0 && !t.snapshot.isStale() && !needsExactSnapshot
+}
+
+// getValidTimestamp returns the last timestamp of the validity interval, at which the transaction is serialized so far.
+func (t *transaction) getValidTimestamp() hlc.Timestamp {
+	if t.reads.validity.hasSkipped() {
+		return t.reads.validity.skippedPrepare - 1
+	}
+	return t.snapshot.timestamp
 }
 
 // narrowValidity accounts for response, which belongs to the batch that recorded reads.
@@ -34,6 +49,7 @@ func (t *transaction) narrowValidity(response *protocol.Response, reads []protoc
 	if skipped == 0 {
 		return
 	}
+	t.reads.validity.isEndPinned, t.reads.validity.hasEverSkipped = false, true
 	if !t.reads.validity.hasSkipped() || skipped < t.reads.validity.skippedPrepare {
 		t.reads.validity.skippedPrepare = skipped
 	}
@@ -46,7 +62,12 @@ func (t *transaction) narrowValidity(response *protocol.Response, reads []protoc
 // restarts the statement, unless the skipped prepares abort.
 func (t *transaction) maybeAwaitSkippedPrepares(ctx context.Context) error {
 	lastChange := max(t.reads.validity.lastChange, t.reads.newestGlobalChange)
-	if !t.reads.validity.hasSkipped() || lastChange < t.reads.validity.skippedPrepare {
+	if !t.reads.validity.hasSkipped() {
+		return nil
+	}
+	if lastChange < t.reads.validity.skippedPrepare {
+		t.reads.validity.isEndPinned = true
+		t.pins[validityEndPin].Store(int64(t.getValidTimestamp()))
 		return nil
 	}
 	return t.moveSnapshot(ctx, t.snapshot.timestamp)

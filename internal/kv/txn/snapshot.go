@@ -128,10 +128,7 @@ func (t *transaction) ReadTimestamp() hlc.Timestamp {
 		t.failure = t.takeSnapshot(context.Background())
 	}
 	t.statement.exposesSnapshot = true
-	if t.reads.validity.hasSkipped() {
-		return t.reads.validity.skippedPrepare - 1
-	}
-	return t.snapshot.timestamp
+	return t.getValidTimestamp()
 }
 
 var errSnapshotKept = errors.New("txn: an earlier read prevents the move of the snapshot")
@@ -196,7 +193,8 @@ func (t *transaction) moveOrKeepSnapshot(ctx context.Context, target hlc.Timesta
 		isValid = changed == nil
 	}
 	t.setSnapshot(target)
-	t.reads.validity.skippedPrepare = 0
+	t.reads.validity.skippedPrepare, t.reads.validity.isEndPinned = 0, false
+	t.pins[validityEndPin].Store(0)
 	if isValid {
 		return nil
 	}

@@ -27,7 +27,7 @@ func (s *testShop) countRoundTrips() map[string]int {
 
 // The counts include the round trip of the replication. Time is virtual.
 func TestRoundTripsOfEveryDesign(t *testing.T) {
-	for design, maxCheckoutCount := range map[string]int{"standard": 6, "warehouse": 5, "marketplace": 6, "storefront": 6} {
+	for design, maxCheckoutCount := range map[string]int{"standard": 4, "warehouse": 4, "marketplace": 5, "storefront": 5} {
 		t.Run(design, func(t *testing.T) {
 			runWithShop(t, servertest.Options{Regions: []string{"us-east"}}, func(s *testShop) {
 				s.loadDesign(design)
