@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"sync"
 	"unsafe"
 )
 
@@ -62,21 +63,33 @@ func (s *WorkingSet) addReferent(reference reflect.Value) {
 		s.addRange(reference.UnsafePointer(), min(uintptr(reference.Cap())*reference.Type().Elem().Size(), maxSliceBytes))
 	default:
 		s.addRange(reference.UnsafePointer(), reference.Type().Elem().Size())
-		s.addFields(reference.Elem())
+		for _, index := range listFollowedFields(reference.Type().Elem()) {
+			s.addReferent(reference.Elem().FieldByIndex(index))
+		}
 	}
 }
 
-func (s *WorkingSet) addFields(object reflect.Value) {
-	if object.Kind() != reflect.Struct {
-		return
+// followedFields maps a reflect.Type to the result of listFollowedFields.
+var followedFields sync.Map
+
+// listFollowedFields returns the indexes of the tagged fields of objectType, and of the structs that it contains.
+func listFollowedFields(objectType reflect.Type) (indexes [][]int) {
+	if objectType.Kind() != reflect.Struct {
+		return nil
 	}
-	for field, value := range object.Fields() {
+	if cached, isCached := followedFields.Load(objectType); isCached {
+		return cached.([][]int)
+	}
+	for field := range objectType.Fields() {
 		if field.Tag.Get("prefetch") == "follow" {
-			s.addReferent(value)
-		} else {
-			s.addFields(value)
+			indexes = append(indexes, field.Index)
+		}
+		for _, inner := range listFollowedFields(field.Type) {
+			indexes = append(indexes, slices.Concat(field.Index, inner))
 		}
 	}
+	followedFields.Store(objectType, indexes)
+	return indexes
 }
 
 func (s *WorkingSet) addRange(address unsafe.Pointer, byteCount uintptr) {
