@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -33,10 +37,31 @@ func checkLocationCommands(t *testing.T, root string) {
 	executeCommandLine(t, "restore --table items --into rescue --url "+sourceURL+location)
 	servertest.WaitUntilTrue(t, target, 0, "SELECT count(*) = 1234 FROM items")
 	servertest.WaitUntilTrue(t, source, 0, "SELECT count(*) = 1234 FROM rescue.items")
+	checkArchiveCommands(t, " --url "+sourceURL, source, " --encryption-key-file key "+root+"/archive")
 	expectCommandError(t, "backup --url "+sourceURL+location, "already has a backup")
 	expectCommandError(t, "restore --url "+sourceURL+location, "needs an empty cluster")
 	expectCommandError(t, "restore --verify-only "+root+"/tuesday", "tuesday/manifest is missing")
 	expectCommandError(t, "backup --url "+sourceURL+" --region-location mars="+root+"/mars "+root+"/tuesday", `"mars"`)
+}
+
+func checkArchiveCommands(t *testing.T, url string, source *pgx.Conn, location string) {
+	executeCommandLine(t, "archive start"+url+location)
+	servertest.WaitUntil(t, 2*time.Minute, func() error {
+		if output := executeCommandLine(t, "archive status"+url); !strings.Contains(output, "Restorable from") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	servertest.Execute(t, source, "DROP TABLE rescue.items; DELETE FROM items WHERE id > 1000")
+	beforeMistake := servertest.QueryValue[time.Time](t, source, "SELECT clock_timestamp() FROM pg_sleep(0.01)").Format(time.RFC3339Nano)
+	servertest.Execute(t, source, "SELECT pg_sleep(0.01); UPDATE items SET id = 0")
+	executeCommandLine(t, "archive stop"+url)
+	expectCommandError(t, "archive status"+url, "no active archive")
+	executeCommandLine(t, "archive status"+location)
+	expectCommandError(t, "restore --as-of 2001-01-01T00:00:00Z"+url+location, "Restorable from")
+	expectCommandError(t, "restore --as-of yesterday"+url+location, "invalid --as-of")
+	executeCommandLine(t, "restore --table items --into rescue --as-of "+beforeMistake+url+location)
+	servertest.WaitUntilTrue(t, source, 0, "SELECT sum(id) = 500500 FROM rescue.items")
 }
 
 func TestCommandsUseADirectory(t *testing.T) {

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.AddCommand(newStartCommand(), newInitCommand(), newNodeCommand(), newJobCommand(), newRegionCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newArchiveCommand())
 	root.AddCommand(newVersionCommand(), newUpgradeCommand())
 	root.AddCommand(newSimCommand())
 	root.AddCommand(newCertCommand())

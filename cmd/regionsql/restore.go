@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/objectstore"
 	"regionsql/internal/sql/backup"
@@ -22,6 +24,7 @@ type restoreOptions struct {
 	onlyVerifies bool
 	location     locationOptions
 	selection    jobspb.Selection
+	asOf         string
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -42,8 +45,8 @@ func newRestoreCommand() *cobra.Command {
 				return errors.New("--into needs --database or --table")
 			} else if objectstore.IsURL(arguments[0]) {
 				return options.restoreLocation(command, arguments[0])
-			} else if isPartial {
-				return errors.New("--database and --table need a LOCATION, such as file:///DIRECTORY")
+			} else if isPartial || command.Flags().Changed("as-of") {
+				return errors.New("--database, --table and --as-of need a LOCATION, such as file:///DIRECTORY")
 			} else if err := options.location.checkUnused(); err != nil {
 				return err
 			}
@@ -57,14 +60,25 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.selection.Database, "database", "", "restore only this database")
 	flags.StringArrayVar(&options.selection.Tables, "table", nil, "restore only the table [[DATABASE.]SCHEMA.]NAME; repeatable")
 	flags.StringVar(&options.selection.Into, "into", "", "the new name of the database, or an existing schema for the tables")
+	flags.StringVar(&options.asOf, "as-of", "", `restore an archive to this RFC 3339 time, or to "latest"`)
+	command.MarkFlagsMutuallyExclusive("as-of", "verify-only")
 	command.MarkFlagsMutuallyExclusive("url", "verify-only")
 	command.MarkFlagsMutuallyExclusive("database", "table", "verify-only")
 	return command
 }
 
 func (o *restoreOptions) restoreLocation(command *cobra.Command, url string) error {
+	request := &jobspb.BackupRequest{Action: jobspb.BackupRequest_RESTORE, Selection: &o.selection}
+	if o.asOf == "latest" {
+		request.AsOf = int64(hlc.MaxTimestamp)
+	} else if command.Flags().Changed("as-of") {
+		asOf, err := time.Parse(time.RFC3339Nano, o.asOf)
+		if request.AsOf = asOf.UnixNano(); err != nil || request.AsOf <= 0 || !time.Unix(0, request.AsOf).Equal(asOf) {
+			return fmt.Errorf("invalid --as-of %q: expected a time such as 2027-01-09T14:30:00Z, or latest", o.asOf)
+		}
+	}
 	if !o.onlyVerifies {
-		return o.location.sendRequest(command, o.url, url, &jobspb.BackupRequest{Action: jobspb.BackupRequest_RESTORE, Selection: &o.selection})
+		return o.location.sendRequest(command, o.url, url, request)
 	}
 	location, err := o.location.describeLocation(url)
 	if err != nil {

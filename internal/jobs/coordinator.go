@@ -134,7 +134,7 @@ func (r *Registry) runJob(ctx context.Context, kind *Kind, id int64) {
 		} else if isLeaseLost(err) {
 			continue
 		}
-		isTransient := retries.recordFailure(kind, err)
+		isTransient := retries.recordFailure(kind, err) || kind.IsContinuous
 		if execution != nil && !execution.recordError(ctx, err, isTransient) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -95,6 +96,21 @@ func (r *Registry) EnsureJobs(ctx context.Context, listDefinitions func(kv.Txn) 
 		r.WakeCoordinator()
 	}
 	return err
+}
+
+// ReadPayload fills payload if txn sees the job id as active.
+func ReadPayload(ctx context.Context, txn kv.Txn, id int64, payload proto.Message) (isActive bool, err error) {
+	record, err := getActiveRecord(ctx, txn, id, kv.NoLock)
+	if err != nil || record == nil {
+		return false, err
+	}
+	return true, proto.Unmarshal(record.Payload, payload)
+}
+
+// IsKindActive reports whether txn sees an active job of kind.
+func IsKindActive(ctx context.Context, txn kv.Txn, kind string) (bool, error) {
+	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
+	return slices.ContainsFunc(records, func(record *jobspb.Record) bool { return record.Kind == kind }), err
 }
 
 // Fail ends the job id with cause, unless it has ended. txn itself must do what Kind.RollBack would.

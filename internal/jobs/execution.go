@@ -116,13 +116,17 @@ func (e *Execution) Finish(ctx context.Context, txn kv.Txn) error {
 	if err != nil {
 		return err
 	}
+	e.requireExports(txn)
+	record.RowCount = e.sumProgress().RowCount
+	return endJob(ctx, txn, record)
+}
+
+func (e *Execution) requireExports(txn kv.Txn) {
 	for _, progress := range e.homes {
-		if record.Snapshot == 0 {
+		if e.record.Snapshot == 0 {
 			progress.requireExport(txn)
 		}
 	}
-	record.RowCount = e.sumProgress().RowCount
-	return endJob(ctx, txn, record)
 }
 
 // CommitAndFinish runs body in a transaction that ends the job.

@@ -54,6 +54,8 @@ type Kind struct {
 	ProcessBatch func(context.Context, kv.Txn, *Batch) error
 	// ProcessSpan replaces ProcessBatch for a job that does not visit the current rows.
 	ProcessSpan func(context.Context, *SpanWork) error
+	// ServeCall answers Execution.CallWorker.
+	ServeCall func(ctx context.Context, work *Work, request []byte) error
 	// Discover, unless nil, creates the jobs that the cluster's state needs. The coordinator calls it
 	// periodically and after Registry.WakeCoordinator.
 	Discover func(context.Context) error
@@ -62,6 +64,8 @@ type Kind struct {
 	// FailsAfterOutage rolls a job back once 58R01 has stopped a part of it for outageTimeout. It is for a job that
 	// can make writers in healthy regions depend on the unavailable one. Other jobs retry without limit.
 	FailsAfterOutage bool
+	// IsContinuous calls Run again after any error. Only a cancellation ends such a job.
+	IsContinuous bool
 }
 
 // Config configures a Registry. Only Store is required.

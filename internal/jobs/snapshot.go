@@ -32,12 +32,9 @@ func (l lease) GetSnapshot() hlc.Timestamp { return hlc.Timestamp(l.record.Snaps
 func (e *Execution) RestartAtNewSnapshot(ctx context.Context, define func(kv.Txn) (proto.Message, error)) error {
 	r := e.registry
 	txn := r.config.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	isHandedOver := false
 	defer func() {
-		r.WakeCoordinator()
-		if !r.startTask(func() {
-			_ = ctxtime.Sleep(r.ctx, pinHandOverDuration) // A shutdown only ends the pin earlier.
-			txn.Rollback()
-		}) {
+		if !isHandedOver {
 			txn.Rollback()
 		}
 	}()
@@ -49,7 +46,13 @@ func (e *Execution) RestartAtNewSnapshot(ctx context.Context, define func(kv.Txn
 	if err != nil {
 		return err
 	}
-	return e.restart(ctx, payload, txn.ReadTimestamp())
+	err = e.restart(ctx, payload, txn.ReadTimestamp())
+	r.WakeCoordinator()
+	isHandedOver = r.startTask(func() {
+		_ = ctxtime.Sleep(r.ctx, pinHandOverDuration) // A shutdown only ends the pin earlier.
+		txn.Rollback()
+	})
+	return err
 }
 
 // Restart replaces the job's payload and discards its checkpoints. Kind.Run returns the result, which is never nil,
@@ -67,6 +70,7 @@ func (e *Execution) restart(ctx context.Context, payload proto.Message, snapshot
 		if _, err := deleteProgress(ctx, txn, record.Id); err != nil {
 			return err
 		}
+		e.requireExports(txn)
 		record.Snapshot = int64(snapshot)
 		if record.Payload, err = proto.Marshal(payload); err != nil {
 			return err

@@ -17,9 +17,12 @@ const (
 	sharedStateLifetime = 30 * time.Second
 )
 
+// Work is a worker's access to its job.
+type Work struct{ lease }
+
 // SpanWork is one call of Kind.ProcessSpan, which processes the first keys of Span and records its progress.
 type SpanWork struct {
-	lease
+	*Work
 	// Pass is the index of the span's pass among the arguments of Execution.ProcessSpans.
 	Pass int
 	Span kv.Span
@@ -36,12 +39,12 @@ func (w *worker) runSpanWork(ctx context.Context) (err error) {
 		return context.Cause(ctx)
 	}
 	defer slots.Release(1)
-	return w.kind.ProcessSpan(ctx, &SpanWork{w.lease, int(w.request.Pass), w.unread, time.Now().Add(WorkDuration), w})
+	return w.kind.ProcessSpan(ctx, &SpanWork{&Work{w.lease}, int(w.request.Pass), w.unread, time.Now().Add(WorkDuration), w})
 }
 
 // AdmitBatch waits until a few milliseconds of work may start. The caller calls release when those have ended.
-func (s *SpanWork) AdmitBatch(ctx context.Context) (release func(), err error) {
-	return s.registry.pacer.admitBatch(ctx, 0)
+func (w *Work) AdmitBatch(ctx context.Context) (release func(), err error) {
+	return w.registry.pacer.admitBatch(ctx, 0)
 }
 
 // RecordProgress marks the keys before next as complete. output, unless nil, becomes one of Execution.ListOutputs.
@@ -68,7 +71,7 @@ type sharedState struct {
 }
 
 // LoadSharedState returns the result of load, which the calls for one epoch of a job share on this node.
-func LoadSharedState[T any](ctx context.Context, work *SpanWork, load func() (*T, error)) (*T, error) {
+func LoadSharedState[T any](ctx context.Context, work *Work, load func() (*T, error)) (*T, error) {
 	states, key := &work.registry.sharedStates, [2]int64{work.record.Id, work.record.Epoch}
 	stored, _ := states.LoadOrStore(key, &sharedState{loading: semaphore.NewWeighted(1)})
 	state := stored.(*sharedState)

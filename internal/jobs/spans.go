@@ -183,28 +183,28 @@ func (d *dispatcher) sendRequest(t *task, hints leaderHints) *jobspb.WorkRespons
 	if len(hints) == 0 {
 		node = cmp.Or(d.firstWorker, node)
 	}
-	response, err := d.callWorker(node, request)
-	if err != nil {
-		response = newFailedResponse(request, pgerror.New(pgerror.RegionUnavailable,
-			"node %d of %s did not answer: %v", node, router.DescribeHome(d.progress.home), err))
-	}
+	response := d.registry.sendWork(d.ctx, node, d.progress.home, request)
 	if hints[group] = kv.NodeID(response.Leader); response.Error != nil {
 		hints[group] = placed.Voters[(slices.Index(placed.Voters, node)+1)%len(placed.Voters)]
 	}
 	return response
 }
 
-func (d *dispatcher) callWorker(node kv.NodeID, request *jobspb.WorkRequest) (*jobspb.WorkResponse, error) {
-	payload, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := d.registry.config.Router.Transport.Call(d.ctx, node, transport.Foreground, protocol.MethodProcessSpan, payload)
-	if err != nil {
-		return nil, err
-	}
+// sendWork reports a failure to reach node, which works on the rows of home, in the response.
+func (r *Registry) sendWork(ctx context.Context, node kv.NodeID, home kv.RegionID, request *jobspb.WorkRequest) *jobspb.WorkResponse {
 	response := new(jobspb.WorkResponse)
-	return response, proto.Unmarshal(reply, response)
+	payload, err := proto.Marshal(request)
+	if err == nil {
+		payload, err = r.config.Router.Transport.Call(ctx, node, transport.Foreground, protocol.MethodProcessSpan, payload)
+	}
+	if err == nil {
+		err = proto.Unmarshal(payload, response)
+	}
+	if err != nil {
+		return newFailedResponse(request, pgerror.New(pgerror.RegionUnavailable,
+			"node %d of %s did not answer: %v", node, r.config.Router.DescribeHome(home), err))
+	}
+	return response
 }
 
 func newFailedResponse(request *jobspb.WorkRequest, err error) *jobspb.WorkResponse {

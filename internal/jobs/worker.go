@@ -35,8 +35,10 @@ func (r *Registry) serveWork(call transport.Request) {
 	}
 	isStarted := r.startTask(func() {
 		response := r.runWork(r.ctx, request)
-		group, _ := r.config.Router.RouteSpan(convertSpan(request.Span), false)
-		response.Leader = uint32(r.config.Router.GetLeaderHint(group))
+		if request.Span != nil {
+			group, _ := r.config.Router.RouteSpan(convertSpan(request.Span), false)
+			response.Leader = uint32(r.config.Router.GetLeaderHint(group))
+		}
 		reply(response)
 	})
 	if !isStarted {
@@ -77,7 +79,9 @@ func (r *Registry) runWork(ctx context.Context, request *jobspb.WorkRequest) *jo
 	}
 	ctx, stop := w.watchLease(ctx)
 	defer stop()
-	if w.kind.ProcessSpan != nil {
+	if request.Call != nil {
+		err = w.runCall(ctx)
+	} else if w.kind.ProcessSpan != nil {
 		err = w.runSpanWork(ctx)
 	} else if err = w.excludeLaterKeys(ctx); err == nil {
 		err = w.runBatches(ctx)

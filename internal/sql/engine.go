@@ -69,7 +69,7 @@ type Config struct {
 	IsFollower func() bool
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
-	// Feeds, unless nil, enables logical replication.
+	// Feeds, unless nil, enables logical replication and archives.
 	Feeds *feed.Service
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
@@ -136,7 +136,7 @@ func NewEngine(config Config) *Engine {
 	e.schemaChanges.RegisterJobs()
 	e.backups = &backup.Service{
 		Store: config.Store, Jobs: config.Jobs, Catalogs: &e.node.Catalogs, Sequences: e.node.Sequences,
-		Version: config.Version, Cluster: config.ClusterID,
+		Feeds: config.Feeds, Version: config.Version, Cluster: config.ClusterID,
 	}
 	e.backups.RegisterJobs()
 	config.Store.SetForwardHandler(e.forwarding.Serve)

@@ -4,14 +4,16 @@
 #
 #   bulk-data.sh load BINARY DIRECTORY        COPY from 20 sessions into three nodes, and a scan right after it
 #   bulk-data.sh move BINARY DIRECTORY        a move of one range of the orders to another group
-#   bulk-data.sh restore BINARY DIRECTORY     a restore into six nodes
+#   bulk-data.sh restore BINARY DIRECTORY     a backup to a file, and its restore into six nodes
+#   bulk-data.sh location BINARY DIRECTORY    the same with a directory, beside plain copies; not on 0.3.0
+#   bulk-data.sh faults BINARY DIRECTORY      the same while a range moves and a leader is killed; not on 0.3.0
 #   bulk-data.sh shop BINARY DIRECTORY        the shop alone, beside COPY and beside a move
 #   bulk-data.sh postgres BINARY URL          the load on a running PostgreSQL
 #
-# DIRECTORY must not exist, and is deleted afterwards. ORDER_COUNT, PROCESSOR_COUNT and CHECKOUT_RATE change the
+# DIRECTORY is absolute and must not exist, and is deleted afterwards. ORDER_COUNT, PROCESSOR_COUNT and CHECKOUT_RATE change the
 # defaults. An order is four rows.
 set -euo pipefail
-mode=${1:?usage: bulk-data.sh load|move|restore|shop BINARY DIRECTORY, or bulk-data.sh postgres BINARY URL}
+mode=${1:?usage: bulk-data.sh load|move|restore|location|faults|shop BINARY DIRECTORY, or bulk-data.sh postgres BINARY URL}
 binary=$2 directory=$3 order_count=${ORDER_COUNT:-2000000}
 cluster=$directory/cluster
 dataset=(--products 100000 --orders "$order_count" --shoppers 200000)
@@ -77,6 +79,33 @@ move_after_the_last() {
   move_orders > /dev/null
 }
 
+copy_files() {
+  cp -r "$1" "$directory/copy"
+  find "$directory/copy" -type f -exec sync {} +
+}
+
+# time_copy LABEL SOURCE
+time_copy() {
+  time_command "copy of $1, $(du -sm "$2" | cut -f 1) MiB" copy_files "$2"
+  rm -r "$directory/copy"
+}
+
+# inject_faults moves a range, and then kills and restarts the leader of a regional group, unless that is the gateway.
+inject_faults() {
+  [ "$mode" = faults ] || return 0
+  sleep 2
+  run_sql "SELECT regionsql.move_range('orders', 'us-east', 0) WHERE to_regclass('orders') IS NOT NULL" > /dev/null
+  sleep 1
+  local node
+  node=$(run_sql "SELECT coalesce(max(node_id), 2) FROM regionsql.replicas WHERE role = 'leader' AND home_region = 'us-east' AND node_id > 1")
+  "$binary" sim fault --dir "$cluster" kill "$node" > /dev/null
+  "$binary" sim fault --dir "$cluster" restart "$node" > /dev/null
+}
+
+digest_rows() {
+  run_sql "SELECT count(*), sum(shopper_id * sku * quantity) FROM order_lines"
+}
+
 if [ "$mode" = postgres ]; then
   time_command load load_shop --url "$3"
   exit
@@ -101,6 +130,21 @@ restore)
   start_cluster 6
   time_command restore "$binary" restore --url "$(get_url)" "$directory/backup"
   sleep 10
+  du -sm "$cluster"/node*/store | cut -f 1 | xargs echo "store MiB:"
+  ;;
+location | faults)
+  sleep 10 # The replicas rewrite the loaded rows.
+  expected=$(digest_rows)
+  inject_faults &
+  time_command backup "$binary" backup --url "$(get_url)" "file://$directory/backup"
+  wait $!
+  time_copy "the backup" "$directory/backup"
+  stop_cluster
+  start_cluster "${RESTORED_NODE_COUNT:-6}"
+  inject_faults &
+  time_command restore "$binary" restore --url "$(get_url)" "file://$directory/backup"
+  wait $!
+  [ "$(digest_rows)" = "$expected" ]
   du -sm "$cluster"/node*/store | cut -f 1 | xargs echo "store MiB:"
   ;;
 shop)

@@ -22,21 +22,22 @@ import (
 
 // jsonFiles lists the files that import encoding/json, each with the stored documents that it encodes.
 var jsonFiles = map[string][]string{
-	"base/codec/json.go":         nil,
-	"feed/feed.go":               {"feed.Feed"},
-	"feed/quota.go":              {"feed.Usage"},
-	"health/cluster.go":          {"health.Problem"},
-	"sql/backup/export.go":       {"sql/backup.Manifest"},
-	"sql/backup/format.go":       {"sql/backup.Manifest"},
-	"sql/backup/location.go":     {"sql/backup.locationManifest"},
-	"sql/builtin/json_modify.go": nil,
-	"sql/ddl/fill_record.go":     {"sql/ddl.Fill"},
-	"sql/exec/explain_format.go": nil,
-	"sql/logical/node.go":        {"sql/logical.HoldStatus", "sql/logical.ExportedSnapshot"},
-	"sql/logical/slot.go":        {"sql/logical.SlotState"},
-	"sql/schema/storage.go":      {"sql/schema.document"},
-	"status/page.go":             nil,
-	"status/report.go":           {"status.nodeReport"},
+	"base/codec/json.go":          nil,
+	"feed/feed.go":                {"feed.Feed"},
+	"feed/quota.go":               {"feed.Usage"},
+	"health/cluster.go":           {"health.Problem"},
+	"sql/backup/archive_point.go": {"sql/backup.Manifest"},
+	"sql/backup/export.go":        {"sql/backup.Manifest"},
+	"sql/backup/format.go":        {"sql/backup.Manifest"},
+	"sql/backup/location.go":      {"sql/backup.locationManifest"},
+	"sql/builtin/json_modify.go":  nil,
+	"sql/ddl/fill_record.go":      {"sql/ddl.Fill"},
+	"sql/exec/explain_format.go":  nil,
+	"sql/logical/node.go":         {"sql/logical.HoldStatus", "sql/logical.ExportedSnapshot"},
+	"sql/logical/slot.go":         {"sql/logical.SlotState"},
+	"sql/schema/storage.go":       {"sql/schema.document"},
+	"status/page.go":              nil,
+	"status/report.go":            {"status.nodeReport"},
 }
 
 // temporaryTypes are coded types that never leave their process.

@@ -16,6 +16,7 @@ var mutations = slices.Concat(
 	faultMutations,
 	jobMutations,
 	sortedRunMutations,
+	backupMutations,
 	upgradeMutations,
 	feedMutations,
 	replicaMutations,

@@ -620,8 +620,10 @@ type WorkRequest struct {
 	Span                   *Span                  `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	LockTimeoutNanoseconds int64                  `protobuf:"varint,6,opt,name=lock_timeout_nanoseconds,json=lockTimeoutNanoseconds,proto3" json:"lock_timeout_nanoseconds,omitempty"`
 	IsSorted               bool                   `protobuf:"varint,7,opt,name=is_sorted,json=isSorted,proto3" json:"is_sorted,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// call replaces span in a request of Execution.CallWorker.
+	Call          []byte `protobuf:"bytes,8,opt,name=call,proto3,oneof" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkRequest) Reset() {
@@ -701,6 +703,13 @@ func (x *WorkRequest) GetIsSorted() bool {
 		return x.IsSorted
 	}
 	return false
+}
+
+func (x *WorkRequest) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
 }
 
 // WorkResponse describes the progress of a WorkRequest, also if it has an error.
@@ -891,7 +900,7 @@ const file_jobs_proto_rawDesc = "" +
 	"\tremaining\x18\x02 \x03(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x03 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12&\n" +
 	"\x0frows_per_second\x18\x04 \x01(\x01R\rrowsPerSecond\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xec\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\x8e\x02\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x03R\x03job\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x12\n" +
@@ -900,7 +909,9 @@ const file_jobs_proto_rawDesc = "" +
 	"isReadOnly\x12(\n" +
 	"\x04span\x18\x05 \x01(\v2\x14.regionsql.jobs.SpanR\x04span\x128\n" +
 	"\x18lock_timeout_nanoseconds\x18\x06 \x01(\x03R\x16lockTimeoutNanoseconds\x12\x1b\n" +
-	"\tis_sorted\x18\a \x01(\bR\bisSorted\"\xd1\x01\n" +
+	"\tis_sorted\x18\a \x01(\bR\bisSorted\x12\x17\n" +
+	"\x04call\x18\b \x01(\fH\x00R\x04call\x88\x01\x01B\a\n" +
+	"\x05_call\"\xd1\x01\n" +
 	"\fWorkResponse\x122\n" +
 	"\tremaining\x18\x01 \x01(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x02 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12+\n" +
@@ -967,6 +978,7 @@ func file_jobs_proto_init() {
 	if File_jobs_proto != nil {
 		return
 	}
+	file_jobs_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

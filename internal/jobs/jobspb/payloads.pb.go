@@ -24,8 +24,11 @@ const (
 type BackupRequest_Action int32
 
 const (
-	BackupRequest_BACKUP  BackupRequest_Action = 0
-	BackupRequest_RESTORE BackupRequest_Action = 1
+	BackupRequest_BACKUP           BackupRequest_Action = 0
+	BackupRequest_RESTORE          BackupRequest_Action = 1
+	BackupRequest_START_ARCHIVE    BackupRequest_Action = 2
+	BackupRequest_STOP_ARCHIVE     BackupRequest_Action = 3
+	BackupRequest_DESCRIBE_ARCHIVE BackupRequest_Action = 4
 )
 
 // Enum value maps for BackupRequest_Action.
@@ -33,10 +36,16 @@ var (
 	BackupRequest_Action_name = map[int32]string{
 		0: "BACKUP",
 		1: "RESTORE",
+		2: "START_ARCHIVE",
+		3: "STOP_ARCHIVE",
+		4: "DESCRIBE_ARCHIVE",
 	}
 	BackupRequest_Action_value = map[string]int32{
-		"BACKUP":  0,
-		"RESTORE": 1,
+		"BACKUP":           0,
+		"RESTORE":          1,
+		"START_ARCHIVE":    2,
+		"STOP_ARCHIVE":     3,
+		"DESCRIBE_ARCHIVE": 4,
 	}
 )
 
@@ -636,6 +645,8 @@ type Backup struct {
 	// id names the files of the job's snapshot. It is empty before the first one.
 	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	SnapshotCount uint32 `protobuf:"varint,4,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	// base_directory is set for a base backup, and is relative to the location of its archive.
+	BaseDirectory string `protobuf:"bytes,5,opt,name=base_directory,json=baseDirectory,proto3" json:"base_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +707,13 @@ func (x *Backup) GetSnapshotCount() uint32 {
 		return x.SnapshotCount
 	}
 	return 0
+}
+
+func (x *Backup) GetBaseDirectory() string {
+	if x != nil {
+		return x.BaseDirectory
+	}
+	return ""
 }
 
 // Selection is the part of a backup that a restore loads. An empty one stands for the whole cluster.
@@ -776,6 +794,7 @@ type Restore struct {
 	StorageIds    map[uint32]uint32 `protobuf:"bytes,7,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Keyspaces     map[uint32]uint32 `protobuf:"bytes,8,rep,name=keyspaces,proto3" json:"keyspaces,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	IsPlaced      bool              `protobuf:"varint,9,opt,name=is_placed,json=isPlaced,proto3" json:"is_placed,omitempty"`
+	Point         *ArchivePoint     `protobuf:"bytes,10,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +892,13 @@ func (x *Restore) GetIsPlaced() bool {
 	return false
 }
 
+func (x *Restore) GetPoint() *ArchivePoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 // BackupRequest is the input of COPY regionsql.backup_request FROM STDIN. Its secrets are thus in no statement's text.
 type BackupRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -880,6 +906,9 @@ type BackupRequest struct {
 	Location        *Location              `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	ExcludedRegions []string               `protobuf:"bytes,3,rep,name=excluded_regions,json=excludedRegions,proto3" json:"excluded_regions,omitempty"`
 	Selection       *Selection             `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
+	// as_of, unless 0, is the timestamp to which an archive is restored.
+	AsOf            int64            `protobuf:"varint,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	ArchiveSettings *ArchiveSettings `protobuf:"bytes,6,opt,name=archive_settings,json=archiveSettings,proto3" json:"archive_settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -942,6 +971,671 @@ func (x *BackupRequest) GetSelection() *Selection {
 	return nil
 }
 
+func (x *BackupRequest) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetArchiveSettings() *ArchiveSettings {
+	if x != nil {
+		return x.ArchiveSettings
+	}
+	return nil
+}
+
+type ArchiveSettings struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	RetentionNanoseconds    int64                  `protobuf:"varint,1,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	BaseIntervalNanoseconds int64                  `protobuf:"varint,2,opt,name=base_interval_nanoseconds,json=baseIntervalNanoseconds,proto3" json:"base_interval_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ArchiveSettings) Reset() {
+	*x = ArchiveSettings{}
+	mi := &file_payloads_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSettings) ProtoMessage() {}
+
+func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSettings.ProtoReflect.Descriptor instead.
+func (*ArchiveSettings) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ArchiveSettings) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
+func (x *ArchiveSettings) GetBaseIntervalNanoseconds() int64 {
+	if x != nil {
+		return x.BaseIntervalNanoseconds
+	}
+	return 0
+}
+
+// Archive is the payload of an archive.
+type Archive struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Settings *ArchiveSettings       `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// feed_name is new for each chain.
+	FeedName string `protobuf:"bytes,3,opt,name=feed_name,json=feedName,proto3" json:"feed_name,omitempty"`
+	// chain_start is 0 until the feed exists.
+	ChainStart int64 `protobuf:"varint,4,opt,name=chain_start,json=chainStart,proto3" json:"chain_start,omitempty"`
+	// global_fence_time identifies the last recovery of the global group before chain_start.
+	GlobalFenceTime int64 `protobuf:"varint,5,opt,name=global_fence_time,json=globalFenceTime,proto3" json:"global_fence_time,omitempty"`
+	// gap_reason says why the previous chain has ended.
+	GapReason     string `protobuf:"bytes,6,opt,name=gap_reason,json=gapReason,proto3" json:"gap_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_payloads_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Archive) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *Archive) GetSettings() *ArchiveSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Archive) GetFeedName() string {
+	if x != nil {
+		return x.FeedName
+	}
+	return ""
+}
+
+func (x *Archive) GetChainStart() int64 {
+	if x != nil {
+		return x.ChainStart
+	}
+	return 0
+}
+
+func (x *Archive) GetGlobalFenceTime() int64 {
+	if x != nil {
+		return x.GlobalFenceTime
+	}
+	return 0
+}
+
+func (x *Archive) GetGapReason() string {
+	if x != nil {
+		return x.GapReason
+	}
+	return ""
+}
+
+// ArchiveIndex is the file that describes an archive.
+type ArchiveIndex struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Cluster         string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	SeparateRegions []string               `protobuf:"bytes,2,rep,name=separate_regions,json=separateRegions,proto3" json:"separate_regions,omitempty"`
+	// chains is ordered by start.
+	Chains        []*Chain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveIndex) Reset() {
+	*x = ArchiveIndex{}
+	mi := &file_payloads_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveIndex) ProtoMessage() {}
+
+func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveIndex.ProtoReflect.Descriptor instead.
+func (*ArchiveIndex) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ArchiveIndex) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ArchiveIndex) GetSeparateRegions() []string {
+	if x != nil {
+		return x.SeparateRegions
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetChains() []*Chain {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+// Chain is a period of an archive without a gap. It can be restored from the snapshot of its first base through through.
+type Chain struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Start   int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Through int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Streams []*ChangeStream        `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	Bases   []*Base                `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
+	// gap_reason says why the chain does not continue the previous one.
+	GapReason     string `protobuf:"bytes,5,opt,name=gap_reason,json=gapReason,proto3" json:"gap_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chain) Reset() {
+	*x = Chain{}
+	mi := &file_payloads_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chain) ProtoMessage() {}
+
+func (x *Chain) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chain.ProtoReflect.Descriptor instead.
+func (*Chain) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Chain) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Chain) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Chain) GetStreams() []*ChangeStream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *Chain) GetBases() []*Base {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *Chain) GetGapReason() string {
+	if x != nil {
+		return x.GapReason
+	}
+	return ""
+}
+
+// Base is a complete base backup.
+type Base struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Snapshot      int64                  `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_payloads_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Base) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Base) GetSnapshot() int64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+// ChangeStream is the changes of one shard of the keys of one home, above start and through end unless that is 0.
+type ChangeStream struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Start         int64                  `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeStream) Reset() {
+	*x = ChangeStream{}
+	mi := &file_payloads_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeStream) ProtoMessage() {}
+
+func (x *ChangeStream) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeStream.ProtoReflect.Descriptor instead.
+func (*ChangeStream) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChangeStream) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *ChangeStream) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ChangeStream) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChangeStream) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ChangeStream) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ChangeStream) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// StreamPeriod is the changes of a stream above after and through through.
+type StreamPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChainStart    int64                  `protobuf:"varint,1,opt,name=chain_start,json=chainStart,proto3" json:"chain_start,omitempty"`
+	Stream        *ChangeStream          `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	After         int64                  `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPeriod) Reset() {
+	*x = StreamPeriod{}
+	mi := &file_payloads_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPeriod) ProtoMessage() {}
+
+func (x *StreamPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPeriod.ProtoReflect.Descriptor instead.
+func (*StreamPeriod) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StreamPeriod) GetChainStart() int64 {
+	if x != nil {
+		return x.ChainStart
+	}
+	return 0
+}
+
+func (x *StreamPeriod) GetStream() *ChangeStream {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
+func (x *StreamPeriod) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *StreamPeriod) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// ArchiveCall is a request to a worker of an archive.
+type ArchiveCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Task:
+	//
+	//	*ArchiveCall_WriteChanges
+	//	*ArchiveCall_DeleteExpired
+	Task          isArchiveCall_Task `protobuf_oneof:"task"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall) Reset() {
+	*x = ArchiveCall{}
+	mi := &file_payloads_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall) ProtoMessage() {}
+
+func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall.ProtoReflect.Descriptor instead.
+func (*ArchiveCall) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ArchiveCall) GetTask() isArchiveCall_Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *ArchiveCall) GetWriteChanges() *StreamPeriod {
+	if x != nil {
+		if x, ok := x.Task.(*ArchiveCall_WriteChanges); ok {
+			return x.WriteChanges
+		}
+	}
+	return nil
+}
+
+func (x *ArchiveCall) GetDeleteExpired() string {
+	if x != nil {
+		if x, ok := x.Task.(*ArchiveCall_DeleteExpired); ok {
+			return x.DeleteExpired
+		}
+	}
+	return ""
+}
+
+type isArchiveCall_Task interface {
+	isArchiveCall_Task()
+}
+
+type ArchiveCall_WriteChanges struct {
+	WriteChanges *StreamPeriod `protobuf:"bytes,1,opt,name=write_changes,json=writeChanges,proto3,oneof"`
+}
+
+type ArchiveCall_DeleteExpired struct {
+	// delete_expired is the name of a region with its own location, or empty for the main one.
+	DeleteExpired string `protobuf:"bytes,2,opt,name=delete_expired,json=deleteExpired,proto3,oneof"`
+}
+
+func (*ArchiveCall_WriteChanges) isArchiveCall_Task() {}
+
+func (*ArchiveCall_DeleteExpired) isArchiveCall_Task() {}
+
+// ArchivePoint is the state of a restore from an archive.
+type ArchivePoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseDirectory string                 `protobuf:"bytes,1,opt,name=base_directory,json=baseDirectory,proto3" json:"base_directory,omitempty"`
+	// manifest is the JSON form of the schema and the sequences at the restored time.
+	Manifest []byte          `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Periods  []*StreamPeriod `protobuf:"bytes,3,rep,name=periods,proto3" json:"periods,omitempty"`
+	// progress_id is the keyspace and the index of the rows that record how far each period has been applied.
+	ProgressId    uint32 `protobuf:"varint,4,opt,name=progress_id,json=progressId,proto3" json:"progress_id,omitempty"`
+	IsBaseLoaded  bool   `protobuf:"varint,5,opt,name=is_base_loaded,json=isBaseLoaded,proto3" json:"is_base_loaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePoint) Reset() {
+	*x = ArchivePoint{}
+	mi := &file_payloads_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePoint) ProtoMessage() {}
+
+func (x *ArchivePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePoint.ProtoReflect.Descriptor instead.
+func (*ArchivePoint) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ArchivePoint) GetBaseDirectory() string {
+	if x != nil {
+		return x.BaseDirectory
+	}
+	return ""
+}
+
+func (x *ArchivePoint) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *ArchivePoint) GetPeriods() []*StreamPeriod {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *ArchivePoint) GetProgressId() uint32 {
+	if x != nil {
+		return x.ProgressId
+	}
+	return 0
+}
+
+func (x *ArchivePoint) GetIsBaseLoaded() bool {
+	if x != nil {
+		return x.IsBaseLoaded
+	}
+	return false
+}
+
 var File_payloads_proto protoreflect.FileDescriptor
 
 const file_payloads_proto_rawDesc = "" +
@@ -1000,16 +1694,17 @@ const file_payloads_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x06 \x01(\fR\rencryptionKey\x1a=\n" +
 	"\x0fRegionUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x01\n" +
 	"\x06Backup\x124\n" +
 	"\blocation\x18\x01 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12)\n" +
 	"\x10excluded_regions\x18\x02 \x03(\tR\x0fexcludedRegions\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12%\n" +
-	"\x0esnapshot_count\x18\x04 \x01(\rR\rsnapshotCount\"S\n" +
+	"\x0esnapshot_count\x18\x04 \x01(\rR\rsnapshotCount\x12%\n" +
+	"\x0ebase_directory\x18\x05 \x01(\tR\rbaseDirectory\"S\n" +
 	"\tSelection\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
-	"\x04into\x18\x03 \x01(\tR\x04into\"\x9a\x04\n" +
+	"\x04into\x18\x03 \x01(\tR\x04into\"\xce\x04\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x124\n" +
 	"\blocation\x18\x02 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12\x1b\n" +
@@ -1020,22 +1715,80 @@ const file_payloads_proto_rawDesc = "" +
 	"\vstorage_ids\x18\a \x03(\v2'.regionsql.jobs.Restore.StorageIdsEntryR\n" +
 	"storageIds\x12D\n" +
 	"\tkeyspaces\x18\b \x03(\v2&.regionsql.jobs.Restore.KeyspacesEntryR\tkeyspaces\x12\x1b\n" +
-	"\tis_placed\x18\t \x01(\bR\bisPlaced\x1a=\n" +
+	"\tis_placed\x18\t \x01(\bR\bisPlaced\x122\n" +
+	"\x05point\x18\n" +
+	" \x01(\v2\x1c.regionsql.jobs.ArchivePointR\x05point\x1a=\n" +
 	"\x0fStorageIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
 	"\x0eKeyspacesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8a\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa6\x03\n" +
 	"\rBackupRequest\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.regionsql.jobs.BackupRequest.ActionR\x06action\x124\n" +
 	"\blocation\x18\x02 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12)\n" +
 	"\x10excluded_regions\x18\x03 \x03(\tR\x0fexcludedRegions\x127\n" +
-	"\tselection\x18\x04 \x01(\v2\x19.regionsql.jobs.SelectionR\tselection\"!\n" +
+	"\tselection\x18\x04 \x01(\v2\x19.regionsql.jobs.SelectionR\tselection\x12\x13\n" +
+	"\x05as_of\x18\x05 \x01(\x03R\x04asOf\x12J\n" +
+	"\x10archive_settings\x18\x06 \x01(\v2\x1f.regionsql.jobs.ArchiveSettingsR\x0farchiveSettings\"\\\n" +
 	"\x06Action\x12\n" +
 	"\n" +
 	"\x06BACKUP\x10\x00\x12\v\n" +
-	"\aRESTORE\x10\x01B Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
+	"\aRESTORE\x10\x01\x12\x11\n" +
+	"\rSTART_ARCHIVE\x10\x02\x12\x10\n" +
+	"\fSTOP_ARCHIVE\x10\x03\x12\x14\n" +
+	"\x10DESCRIBE_ARCHIVE\x10\x04\"\x82\x01\n" +
+	"\x0fArchiveSettings\x123\n" +
+	"\x15retention_nanoseconds\x18\x01 \x01(\x03R\x14retentionNanoseconds\x12:\n" +
+	"\x19base_interval_nanoseconds\x18\x02 \x01(\x03R\x17baseIntervalNanoseconds\"\x85\x02\n" +
+	"\aArchive\x124\n" +
+	"\blocation\x18\x01 \x01(\v2\x18.regionsql.jobs.LocationR\blocation\x12;\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1f.regionsql.jobs.ArchiveSettingsR\bsettings\x12\x1b\n" +
+	"\tfeed_name\x18\x03 \x01(\tR\bfeedName\x12\x1f\n" +
+	"\vchain_start\x18\x04 \x01(\x03R\n" +
+	"chainStart\x12*\n" +
+	"\x11global_fence_time\x18\x05 \x01(\x03R\x0fglobalFenceTime\x12\x1d\n" +
+	"\n" +
+	"gap_reason\x18\x06 \x01(\tR\tgapReason\"\x82\x01\n" +
+	"\fArchiveIndex\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12)\n" +
+	"\x10separate_regions\x18\x02 \x03(\tR\x0fseparateRegions\x12-\n" +
+	"\x06chains\x18\x03 \x03(\v2\x15.regionsql.jobs.ChainR\x06chains\"\xba\x01\n" +
+	"\x05Chain\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x126\n" +
+	"\astreams\x18\x03 \x03(\v2\x1c.regionsql.jobs.ChangeStreamR\astreams\x12*\n" +
+	"\x05bases\x18\x04 \x03(\v2\x14.regionsql.jobs.BaseR\x05bases\x12\x1d\n" +
+	"\n" +
+	"gap_reason\x18\x05 \x01(\tR\tgapReason\":\n" +
+	"\x04Base\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x03R\bsnapshot\"\x99\x01\n" +
+	"\fChangeStream\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vshard_count\x18\x04 \x01(\rR\n" +
+	"shardCount\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\x03R\x03end\"\x95\x01\n" +
+	"\fStreamPeriod\x12\x1f\n" +
+	"\vchain_start\x18\x01 \x01(\x03R\n" +
+	"chainStart\x124\n" +
+	"\x06stream\x18\x02 \x01(\v2\x1c.regionsql.jobs.ChangeStreamR\x06stream\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x03R\athrough\"\x83\x01\n" +
+	"\vArchiveCall\x12C\n" +
+	"\rwrite_changes\x18\x01 \x01(\v2\x1c.regionsql.jobs.StreamPeriodH\x00R\fwriteChanges\x12'\n" +
+	"\x0edelete_expired\x18\x02 \x01(\tH\x00R\rdeleteExpiredB\x06\n" +
+	"\x04task\"\xd0\x01\n" +
+	"\fArchivePoint\x12%\n" +
+	"\x0ebase_directory\x18\x01 \x01(\tR\rbaseDirectory\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x126\n" +
+	"\aperiods\x18\x03 \x03(\v2\x1c.regionsql.jobs.StreamPeriodR\aperiods\x12\x1f\n" +
+	"\vprogress_id\x18\x04 \x01(\rR\n" +
+	"progressId\x12$\n" +
+	"\x0eis_base_loaded\x18\x05 \x01(\bR\fisBaseLoadedB Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
 
 var (
 	file_payloads_proto_rawDescOnce sync.Once
@@ -1050,7 +1803,7 @@ func file_payloads_proto_rawDescGZIP() []byte {
 }
 
 var file_payloads_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_payloads_proto_goTypes = []any{
 	(BackupRequest_Action)(0), // 0: regionsql.jobs.BackupRequest.Action
 	(*SchemaChange)(nil),      // 1: regionsql.jobs.SchemaChange
@@ -1064,31 +1817,50 @@ var file_payloads_proto_goTypes = []any{
 	(*Selection)(nil),         // 9: regionsql.jobs.Selection
 	(*Restore)(nil),           // 10: regionsql.jobs.Restore
 	(*BackupRequest)(nil),     // 11: regionsql.jobs.BackupRequest
-	nil,                       // 12: regionsql.jobs.Session.SettingsEntry
-	nil,                       // 13: regionsql.jobs.Session.ConnectionSettingsEntry
-	nil,                       // 14: regionsql.jobs.Location.RegionUrlsEntry
-	nil,                       // 15: regionsql.jobs.Restore.StorageIdsEntry
-	nil,                       // 16: regionsql.jobs.Restore.KeyspacesEntry
+	(*ArchiveSettings)(nil),   // 12: regionsql.jobs.ArchiveSettings
+	(*Archive)(nil),           // 13: regionsql.jobs.Archive
+	(*ArchiveIndex)(nil),      // 14: regionsql.jobs.ArchiveIndex
+	(*Chain)(nil),             // 15: regionsql.jobs.Chain
+	(*Base)(nil),              // 16: regionsql.jobs.Base
+	(*ChangeStream)(nil),      // 17: regionsql.jobs.ChangeStream
+	(*StreamPeriod)(nil),      // 18: regionsql.jobs.StreamPeriod
+	(*ArchiveCall)(nil),       // 19: regionsql.jobs.ArchiveCall
+	(*ArchivePoint)(nil),      // 20: regionsql.jobs.ArchivePoint
+	nil,                       // 21: regionsql.jobs.Session.SettingsEntry
+	nil,                       // 22: regionsql.jobs.Session.ConnectionSettingsEntry
+	nil,                       // 23: regionsql.jobs.Location.RegionUrlsEntry
+	nil,                       // 24: regionsql.jobs.Restore.StorageIdsEntry
+	nil,                       // 25: regionsql.jobs.Restore.KeyspacesEntry
 }
 var file_payloads_proto_depIdxs = []int32{
 	2,  // 0: regionsql.jobs.SchemaChange.session:type_name -> regionsql.jobs.Session
 	3,  // 1: regionsql.jobs.SchemaChange.choices:type_name -> regionsql.jobs.Choice
-	12, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
-	13, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
-	14, // 4: regionsql.jobs.Location.region_urls:type_name -> regionsql.jobs.Location.RegionUrlsEntry
+	21, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
+	22, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
+	23, // 4: regionsql.jobs.Location.region_urls:type_name -> regionsql.jobs.Location.RegionUrlsEntry
 	7,  // 5: regionsql.jobs.Backup.location:type_name -> regionsql.jobs.Location
 	7,  // 6: regionsql.jobs.Restore.location:type_name -> regionsql.jobs.Location
 	9,  // 7: regionsql.jobs.Restore.selection:type_name -> regionsql.jobs.Selection
-	15, // 8: regionsql.jobs.Restore.storage_ids:type_name -> regionsql.jobs.Restore.StorageIdsEntry
-	16, // 9: regionsql.jobs.Restore.keyspaces:type_name -> regionsql.jobs.Restore.KeyspacesEntry
-	0,  // 10: regionsql.jobs.BackupRequest.action:type_name -> regionsql.jobs.BackupRequest.Action
-	7,  // 11: regionsql.jobs.BackupRequest.location:type_name -> regionsql.jobs.Location
-	9,  // 12: regionsql.jobs.BackupRequest.selection:type_name -> regionsql.jobs.Selection
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 8: regionsql.jobs.Restore.storage_ids:type_name -> regionsql.jobs.Restore.StorageIdsEntry
+	25, // 9: regionsql.jobs.Restore.keyspaces:type_name -> regionsql.jobs.Restore.KeyspacesEntry
+	20, // 10: regionsql.jobs.Restore.point:type_name -> regionsql.jobs.ArchivePoint
+	0,  // 11: regionsql.jobs.BackupRequest.action:type_name -> regionsql.jobs.BackupRequest.Action
+	7,  // 12: regionsql.jobs.BackupRequest.location:type_name -> regionsql.jobs.Location
+	9,  // 13: regionsql.jobs.BackupRequest.selection:type_name -> regionsql.jobs.Selection
+	12, // 14: regionsql.jobs.BackupRequest.archive_settings:type_name -> regionsql.jobs.ArchiveSettings
+	7,  // 15: regionsql.jobs.Archive.location:type_name -> regionsql.jobs.Location
+	12, // 16: regionsql.jobs.Archive.settings:type_name -> regionsql.jobs.ArchiveSettings
+	15, // 17: regionsql.jobs.ArchiveIndex.chains:type_name -> regionsql.jobs.Chain
+	17, // 18: regionsql.jobs.Chain.streams:type_name -> regionsql.jobs.ChangeStream
+	16, // 19: regionsql.jobs.Chain.bases:type_name -> regionsql.jobs.Base
+	17, // 20: regionsql.jobs.StreamPeriod.stream:type_name -> regionsql.jobs.ChangeStream
+	18, // 21: regionsql.jobs.ArchiveCall.write_changes:type_name -> regionsql.jobs.StreamPeriod
+	18, // 22: regionsql.jobs.ArchivePoint.periods:type_name -> regionsql.jobs.StreamPeriod
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_payloads_proto_init() }
@@ -1101,13 +1873,17 @@ func file_payloads_proto_init() {
 		(*Choice_Integer)(nil),
 		(*Choice_Text)(nil),
 	}
+	file_payloads_proto_msgTypes[18].OneofWrappers = []any{
+		(*ArchiveCall_WriteChanges)(nil),
+		(*ArchiveCall_DeleteExpired)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_payloads_proto_rawDesc), len(file_payloads_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,13 +36,6 @@ const (
 	exportPass
 )
 
-func (s *Service) defineBackup(payload *jobspb.Backup, l *location) jobs.Definition {
-	return jobs.Definition{
-		ID: jobs.DeriveID(backupKind, l.formatURL()), Kind: backupKind, Description: l.formatURL(), Owner: schema.RootRoleOID,
-		Payload: payload,
-	}
-}
-
 // checkUnused also shows that the location is reachable.
 func (l *location) checkUnused(ctx context.Context) error {
 	_, err := l.getStore(mainLocation).Get(ctx, l.prefix+manifestName)
@@ -58,7 +51,10 @@ func (s *Service) backUp(ctx context.Context, request *jobspb.BackupRequest, l *
 	if err := l.checkUnused(ctx); err != nil {
 		return err
 	}
-	definition := s.defineBackup(&jobspb.Backup{Location: request.Location, ExcludedRegions: request.ExcludedRegions}, l)
+	definition := jobs.Definition{
+		ID: jobs.DeriveID(backupKind, l.formatURL()), Kind: backupKind, Description: l.formatURL(), Owner: schema.RootRoleOID,
+		Payload: &jobspb.Backup{Location: request.Location, ExcludedRegions: request.ExcludedRegions},
+	}
 	err := s.runJob(ctx, report, func(txn kv.Txn) (jobs.Definition, error) {
 		return definition, s.checkRegionNames(ctx, txn, slices.Concat(request.ExcludedRegions, l.listSeparateRegions()))
 	})
@@ -75,7 +71,7 @@ func (s *Service) backUp(ctx context.Context, request *jobspb.BackupRequest, l *
 func (s *Service) runBackup(ctx context.Context, job *jobs.Execution) error {
 	var payload jobspb.Backup
 	pgerror.Raise(job.DecodePayload(&payload))
-	l := pgerror.Must(openLocation(payload.Location))
+	l := pgerror.Must(openLocation(payload.Location)).enterDirectory(payload.BaseDirectory)
 	if job.GetSnapshot() == 0 {
 		return s.planBackup(ctx, job, &payload, l)
 	}
@@ -102,6 +98,9 @@ func (s *Service) planBackup(ctx context.Context, job *jobs.Execution, payload *
 		catalog := pgerror.Must(s.Catalogs.GetCatalog(ctx, txn))
 		plan := &locationManifest{ID: rand.Text(), SeparateRegions: l.listSeparateRegions()}
 		plan.Manifest = *pgerror.Must(s.PrepareExport(ctx, txn, catalog, payload.ExcludedRegions))
+		if payload.BaseDirectory != "" {
+			pgerror.Raise(plan.extendToBase(ctx, txn, catalog))
+		}
 		payload.Id, payload.SnapshotCount = plan.ID, payload.SnapshotCount+1
 		return payload, l.writeDocument(ctx, getPlanName(plan.ID), plan)
 	})
@@ -130,6 +129,7 @@ type exporter struct {
 	*location
 	plan    *locationManifest
 	indexes table.IndexDirectory
+	isBase  bool
 }
 
 // explainUnsharedDirectory converts the error for a file that another node has written.
@@ -141,15 +141,15 @@ func explainUnsharedDirectory(err error) error {
 }
 
 func (s *Service) exportSpan(ctx context.Context, work *jobs.SpanWork) error {
-	e, err := jobs.LoadSharedState(ctx, work, func() (*exporter, error) {
+	e, err := jobs.LoadSharedState(ctx, work.Work, func() (*exporter, error) {
 		var payload jobspb.Backup
 		pgerror.Raise(work.DecodePayload(&payload))
-		l := pgerror.Must(openLocation(payload.Location))
+		l := pgerror.Must(openLocation(payload.Location)).enterDirectory(payload.BaseDirectory)
 		plan, err := l.readManifest(ctx, getPlanName(payload.Id))
 		if err != nil {
 			return nil, explainUnsharedDirectory(err)
 		}
-		return &exporter{l, plan, table.NewIndexDirectory(plan.Catalog, plan.Regions)}, nil
+		return &exporter{l, plan, table.NewIndexDirectory(plan.Catalog, plan.Regions), payload.BaseDirectory != ""}, nil
 	})
 	if err != nil {
 		return err
@@ -206,6 +206,9 @@ func (e *exporter) fillFile(
 	index, file := e.indexes.FindIndex(work.Span.Start), &dataFile{Start: bytes.Clone(scans[0].Span.Start)}
 	options := kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true, Memory: new(arena.Arena[byte])}
 	removeDroppedColumns := newColumnFilter(index)
+	if e.isBase {
+		removeDroppedColumns = func(row kv.Row) kv.Row { return row } // The schema of the restored time decides.
+	}
 	encoder.payload, encoder.lastKey = encoder.payload[:0], encoder.lastKey[:0]
 	for {
 		release, err := work.AdmitBatch(ctx)

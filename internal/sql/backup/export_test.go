@@ -2,9 +2,15 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"os"
 	"sync"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"regionsql/internal/objectstore"
+	"regionsql/internal/testutil"
 )
 
 // StoreHooks maps the URL of a location to a func(name string) error, which precedes each of its reads and writes.
@@ -20,6 +26,18 @@ func init() {
 		store, err := objectstore.Open(url, credentials)
 		return hookedStore{store, url}, err
 	}
+}
+
+// DecompressFile returns the payload of a file that is not encrypted.
+func DecompressFile(t *testing.T, path string) []byte {
+	object, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	testutil.RequireNoError(t, err)
+	defer decoder.Close()
+	payload, err := decoder.DecodeAll(object[objectHeaderBytes:len(object)-sha256.Size], nil)
+	testutil.RequireNoError(t, err)
+	return payload
 }
 
 func (s hookedStore) runHook(name string) error {

@@ -78,6 +78,13 @@ func openLocation(description *jobspb.Location) (l *location, err error) {
 	return l, err
 }
 
+// enterDirectory accepts "", or a name that ends with a slash.
+func (l *location) enterDirectory(directory string) *location {
+	nested := *l
+	nested.prefix += directory
+	return &nested
+}
+
 func (l *location) getStore(region string) objectstore.Store {
 	if store := l.stores[region]; store != nil {
 		return store

@@ -208,6 +208,12 @@ func createFillers(t *testing.T, connection *pgx.Conn) {
 	servertest.Execute(t, connection, strings.Join(statements, ";")+"; CREATE VIEW fillers AS "+strings.Join(selects, " UNION ALL "))
 }
 
+func updateFillers(t *testing.T, connection *pgx.Conn) {
+	for i := range fillerCount {
+		servertest.Execute(t, connection, fmt.Sprintf("UPDATE filler%d SET value = 0", i))
+	}
+}
+
 func moveRange(t *testing.T, connection *pgx.Conn, table string) {
 	t.Helper()
 	target := servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range($1, 50)", table)
@@ -243,9 +249,7 @@ func TestBackupAndRestoreResumeAcrossKillsAndMoves(t *testing.T) {
 				createFillers(t, source.Connect(1))
 				expected := servertest.QueryValue[string](t, source.Connect(1), digestFillers)
 				runWithFaults(source, "backup", func(c *pgx.Conn) error { return backUpTo(t, c, location) }, func(c *pgx.Conn) {
-					for i := range fillerCount {
-						servertest.Execute(t, c, fmt.Sprintf("UPDATE filler%d SET value = 0", i))
-					}
+					updateFillers(t, c)
 					servertest.Execute(t, c, "SELECT regionsql.split_range('filler20', 50)")
 					moveRange(t, c, "filler20")
 				})
@@ -269,7 +273,8 @@ func TestPausedBackupKeepsItsSnapshotUnlessAllReplicasRestart(t *testing.T) {
 				go backUpTo(t, source.Connect(1), location)
 				waitForCount(t, fileCount, fillerCount/2)
 				servertest.Execute(t, operator, "SELECT regionsql.pause_job(job_id) FROM regionsql.jobs WHERE kind = 'backup'")
-				servertest.Execute(t, operator, "CREATE TABLE later (id int); UPDATE filler0 SET value = 0")
+				servertest.Execute(t, operator, "CREATE TABLE later (id int)")
+				updateFillers(t, operator)
 				time.Sleep(10 * time.Second) // The replicas flush past the snapshot.
 				for _, node := range source.ListNodes()[:restartCount] {
 					// Otherwise the replay of the log would restore the pinned versions.

@@ -10,7 +10,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -21,6 +23,8 @@ import (
 // importer is a restore from a location, on its coordinator or a worker.
 type importer struct {
 	restorePlan
+	root *location
+	// location is root, or the base backup of that archive.
 	*location
 	files *locationManifest
 	// sources has the restored indexes by their prefixes in the cluster.
@@ -29,17 +33,23 @@ type importer struct {
 
 // indexSource is an index in one home of the backup.
 type indexSource struct {
-	index  *table.Index
-	prefix []byte
+	index      *table.Index
+	prefix     []byte
+	convertRow func(kv.Row) kv.Row
 }
 
-func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) error {
-	files, err := l.readManifest(ctx, manifestName)
+func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) (err error) {
+	payload := &jobspb.Restore{Location: request.Location, Selection: request.Selection}
+	if request.AsOf != 0 {
+		if payload.Point, err = l.findArchivePoint(ctx, hlc.Timestamp(request.AsOf)); err != nil {
+			return err
+		}
+	}
+	plan, err := s.openImporter(ctx, payload)
 	if err != nil {
 		return err
 	}
-	payload := &jobspb.Restore{Location: request.Location, BackupId: files.ID, Selection: request.Selection}
-	plan := restorePlan{Restore: payload, service: s, manifest: &files.Manifest}
+	payload.BackupId = plan.files.ID
 	definition := jobs.Definition{
 		ID: jobs.DeriveID(restoreKind), Kind: restoreKind, Description: l.formatURL(), Owner: schema.RootRoleOID, Payload: payload,
 	}
@@ -50,29 +60,40 @@ func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupReq
 	if err != nil {
 		return err
 	}
-	if plan.isPartial() {
+	if plan.isPartial() || payload.Point != nil {
 		report(plan.describeSelection(l.formatURL()))
 	} else {
-		report(files.summarize().Describe("Restored " + l.formatURL()))
+		report(plan.files.summarize().Describe("Restored " + l.formatURL()))
 	}
 	return nil
 }
 
 func (s *Service) openImporter(ctx context.Context, payload *jobspb.Restore) (i *importer, err error) {
 	i = &importer{sources: map[string]indexSource{}}
-	if i.location, err = openLocation(payload.Location); err != nil {
+	if i.root, err = openLocation(payload.Location); err != nil {
 		return nil, err
 	}
+	i.location = i.root.enterDirectory(payload.Point.GetBaseDirectory())
 	if i.files, err = i.readManifest(ctx, manifestName); err != nil {
 		return nil, err
-	} else if i.files.ID != payload.BackupId {
+	} else if payload.BackupId != "" && i.files.ID != payload.BackupId {
 		return nil, pgerror.New(pgerrcode.BadCopyFileFormat, "%s was replaced during the restore", i.formatURL())
 	}
 	i.restorePlan = restorePlan{Restore: payload, service: s, manifest: &i.files.Manifest}
+	if payload.Point != nil {
+		i.manifest = new(Manifest)
+		if err := codec.DecodeJSON(payload.Point.Manifest, i.manifest); err != nil {
+			return nil, err
+		}
+	}
 	for _, relation := range i.listTables() {
 		for _, index := range table.NewLayout(relation, i.manifest.Regions).Indexes {
+			convertRow := func(row kv.Row) kv.Row { return row }
+			if payload.Point != nil {
+				convertRow = newColumnFilter(index)
+			}
 			for _, span := range index.ListSpans() {
-				i.sources[string(i.convertPrefix(index, span.Start))] = indexSource{index, span.Start}
+				i.sources[string(i.convertPrefix(index, span.Start))] = indexSource{index, span.Start, convertRow}
 			}
 		}
 	}
@@ -89,6 +110,10 @@ func (s *Service) runRestore(ctx context.Context, job *jobs.Execution) error {
 			return job.Restart(ctx, payload)
 		}
 	}
+	defer s.Jobs.WakeCoordinator() // The backup may have outdated indexes.
+	if payload.Point.GetIsBaseLoaded() {
+		return i.replayAndFinish(ctx, job)
+	}
 	var pass jobs.Pass
 	for _, prefix := range slices.Sorted(maps.Keys(i.sources)) {
 		if len(i.files.findFiles(kv.PrefixSpan(i.sources[prefix].prefix))) > 0 {
@@ -96,7 +121,10 @@ func (s *Service) runRestore(ctx context.Context, job *jobs.Execution) error {
 		}
 	}
 	pgerror.Must(job.ProcessSpans(ctx, pass))
-	defer s.Jobs.WakeCoordinator() // The backup may have outdated indexes.
+	if payload.Point != nil {
+		payload.Point.IsBaseLoaded = true
+		return job.Restart(ctx, payload) // The new epoch keeps a replaced worker from overwriting a change.
+	}
 	return job.CommitAndFinish(ctx, func(txn kv.Txn) error { return i.publishCatalog(ctx, txn) })
 }
 
@@ -106,12 +134,16 @@ func replacePrefix(prefix, key []byte) []byte {
 
 var errDeadline = errors.New("backup: the request has reached its deadline")
 
-func (s *Service) importSpan(ctx context.Context, work *jobs.SpanWork) error {
-	i, err := jobs.LoadSharedState(ctx, work, func() (*importer, error) {
+func (s *Service) loadSharedImporter(ctx context.Context, work *jobs.Work) (*importer, error) {
+	return jobs.LoadSharedState(ctx, work, func() (*importer, error) {
 		payload := new(jobspb.Restore)
 		pgerror.Raise(work.DecodePayload(payload))
 		return s.openImporter(ctx, payload)
 	})
+}
+
+func (s *Service) importSpan(ctx context.Context, work *jobs.SpanWork) error {
+	i, err := s.loadSharedImporter(ctx, work.Work)
 	if err != nil {
 		return err
 	}
@@ -129,7 +161,7 @@ func (i *importer) importFiles(ctx context.Context, work *jobs.SpanWork) error {
 		fileBytes += file.ByteCount
 	}
 	work.SetRemainingBytes(fileBytes)
-	writer, next := newSegmentWriter(ctx, work, kv.GetPartition(prefix).Home), work.Span.End
+	writer, next := newSegmentWriter(ctx, work.Work, kv.GetPartition(prefix).Home), work.Span.End
 	var err error
 	// The time starts at the first entry, because the download of a file may outlast a whole request.
 	var deadline time.Time
@@ -149,7 +181,7 @@ func (i *importer) importFiles(ctx context.Context, work *jobs.SpanWork) error {
 				return errDeadline
 			}
 			rowCount, byteCount = rowCount+1, byteCount+int64(len(pair.Key)+len(pair.Row))
-			return writer.addEntry(prefix, pair.Key[kv.IndexPrefixLength:], pair.Row)
+			return writer.addEntry(prefix, pair.Key[kv.IndexPrefixLength:], source.convertRow(pair.Row))
 		})
 	}
 	if writeErr := writer.finish(); writeErr != nil {

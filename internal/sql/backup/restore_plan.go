@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -85,6 +86,10 @@ func (p *restorePlan) reserveStorage(ctx context.Context, txn kv.Txn) error {
 				}
 			}
 			p.Keys = append(p.Keys, ddl.ListStorage(p.convertRelation(relation), p.Regions)...)
+		}
+		if p.Point != nil {
+			p.Point.ProgressId = editor.AllocateOID()
+			p.Keys = slices.AppendSeq(p.Keys, maps.Values(p.listProgressPrefixes()))
 		}
 		return nil
 	})

@@ -16,17 +16,21 @@ const maxSegmentBytes = 512 << 10
 // segmentWriter commits entries of one home, in key order, as concurrent transactions.
 type segmentWriter struct {
 	ctx      context.Context
-	work     *jobs.SpanWork
+	work     *jobs.Work
 	commits  *errgroup.Group
 	maxBytes int
+	options  kv.TxnOptions
+	// check, unless nil, runs in each transaction.
+	check func(context.Context, kv.Txn) error
 
 	pairs     []kv.Pair
 	keys      *arena.Arena[byte]
 	byteCount int
 }
 
-func newSegmentWriter(ctx context.Context, work *jobs.SpanWork, home kv.RegionID) *segmentWriter {
+func newSegmentWriter(ctx context.Context, work *jobs.Work, home kv.RegionID) *segmentWriter {
 	w := &segmentWriter{work: work, maxBytes: maxSegmentBytes, keys: new(arena.Arena[byte])}
+	w.options = kv.TxnOptions{CommitsRuns: true, AllowsOversizedRows: true}
 	if home == kv.GlobalHome {
 		w.maxBytes = batchBytes
 	}
@@ -57,7 +61,10 @@ func (w *segmentWriter) startCommit() {
 			return err
 		}
 		defer release()
-		return w.work.RunTransaction(w.ctx, kv.TxnOptions{CommitsRuns: true, AllowsOversizedRows: true}, func(txn kv.Txn) (err error) {
+		return w.work.RunTransaction(w.ctx, w.options, func(txn kv.Txn) (err error) {
+			if w.check != nil {
+				err = w.check(w.ctx, txn)
+			}
 			for i := 0; i < len(pairs) && err == nil; i++ {
 				err = txn.Put(pairs[i].Key, pairs[i].Row, kv.AllColumns)
 			}

@@ -76,7 +76,12 @@ func (s *selection) findDatabase(name string) *schema.Database {
 func (s *selection) selectDatabase() {
 	database := s.findDatabase(s.Selection.Database)
 	for _, descriptor := range s.source.ListDescriptors() {
-		if s.getDatabaseOf(descriptor) == schema.Descriptor(database) {
+		if s.getDatabaseOf(descriptor) != schema.Descriptor(database) {
+			continue
+		} else if subscription, isSubscription := descriptor.(*schema.Subscription); isSubscription {
+			// It would consume the slot of the original.
+			s.warnings = append(s.warnings, fmt.Sprintf(`Not restored: the subscription "%s".`, subscription.Name))
+		} else {
 			s.added[descriptor.GetObject().OID] = schema.Clone(descriptor)
 		}
 	}
@@ -118,6 +123,9 @@ func (s *selection) detachRelation(relation *schema.Table) {
 		}
 		return s.added[key.Parent] == nil
 	})
+	if len(s.Selection.Tables) > 0 && len(relation.Publications) > 0 {
+		relation.Publications, s.warnings = nil, append(s.warnings, fmt.Sprintf("Not restored: the membership of %s in publications.", name))
+	}
 	if sequence := relation.Sequence; sequence != nil && s.added[sequence.OwnerTable] == nil {
 		sequence.OwnerTable, sequence.OwnerColumn = 0, 0
 	}
@@ -138,7 +146,7 @@ func (s *selection) detachRelation(relation *schema.Table) {
 	for i := range relation.Indexes {
 		relation.Indexes[i].Keyspace, relation.Indexes[i].StorageID = 0, 0
 	}
-	relation.Damage = schema.Damage{}
+	relation.Damage, relation.LastTruncation, relation.CopiedStorageID = schema.Damage{}, schema.Truncation{}, 0
 }
 
 func holdsObjectOIDs(t types.Type) bool {

@@ -3,6 +3,8 @@ package backup_test
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -18,6 +20,9 @@ const createShop = `CREATE ROLE clerk; CREATE SCHEMA sales;
 		size int CHECK (twice(size) < 100), PRIMARY KEY (region, id), FOREIGN KEY (region, id) REFERENCES sales.users)
 		WITH (locality = 'regional_by_row', region_column = 'region', colocate_with = 'sales.users');
 	CREATE INDEX by_feeling ON sales.orders (feeling); GRANT SELECT ON sales.orders TO clerk;
+	CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'refused'; END$$;
+	CREATE TRIGGER guard BEFORE UPDATE ON sales.orders FOR EACH ROW WHEN (twice(NEW.size) = 14) EXECUTE FUNCTION refuse();
+	CREATE PUBLICATION feed FOR TABLE sales.orders WHERE (id > 0);
 	CREATE VIEW report AS SELECT name, feeling FROM sales.users JOIN sales.orders USING (region, id);
 	INSERT INTO sales.users (region, name) VALUES ('us-east', 'a'), ('us-west', 'b');
 	INSERT INTO sales.orders (region, id, item, size) SELECT region, id, (3, '{sad}')::line, 5 FROM sales.users`
@@ -45,8 +50,10 @@ func TestDatabaseIsRestoredBesideItsOriginal(t *testing.T) {
 		restored := connectToDatabase(t, cluster, "copy")
 		expectTrue(t, restored, orderChecks...)
 		expectTrue(t, restored, "SELECT count(*) = 2 FROM report", "INSERT INTO sales.users (region) VALUES ('us-east') RETURNING id > 2")
+		expectTrue(t, restored, "SELECT tablename = 'orders' FROM pg_publication_tables WHERE pubname = 'feed'")
 		for statement, code := range map[string]string{
-			"DELETE FROM sales.users": "23503", "UPDATE sales.orders SET size = 50": "23514", "DROP TYPE mood": "2BP01", "DROP SEQUENCE tickets": "2BP01",
+			"DELETE FROM sales.users": "23503", "UPDATE sales.orders SET size = 50": "23514", "UPDATE sales.orders SET size = 7": "P0001",
+			"DROP TYPE mood": "2BP01", "DROP SEQUENCE tickets": "2BP01",
 		} {
 			_, err := restored.Exec(t.Context(), statement)
 			testutil.ExpectError(t, err, code)
@@ -85,6 +92,25 @@ func TestTableIsRestoredIntoARunningCluster(t *testing.T) {
 		servertest.Execute(t, other, "DROP TYPE mood")
 		testutil.RequireNoError(t, restoreFrom(t, other, location, selectTables("", "defaultdb.sales.orders")))
 		expectTrue(t, other, orderChecks...)
+		_, err = other.Exec(t.Context(), "UPDATE sales.orders SET size = 7")
+		testutil.ExpectError(t, err, "refused")
 		expectTrue(t, other, "SELECT count(*) = 1 FROM kept", "SELECT to_regclass('sales.users') IS NULL")
+	})
+}
+
+func TestFunctionsTriggersTypesAndPublicationsSurviveAWholeRestore(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, twoRegions).Connect(1), newLocation(t)
+		servertest.Execute(t, source, createShop)
+		testutil.RequireNoError(t, backUpTo(t, source, location))
+		fromLocation, fromStream := servertest.Start(t, twoRegions).Connect(1), servertest.Start(t, twoRegions).Connect(1)
+		testutil.RequireNoError(t, restoreFrom(t, fromLocation, location, nil))
+		restoreBackup(t, fromStream, takeBackup(t, source))
+		for _, restored := range []*pgx.Conn{fromLocation, fromStream} {
+			expectTrue(t, restored, orderChecks...)
+			expectTrue(t, restored, "SELECT tablename = 'orders' FROM pg_publication_tables WHERE pubname = 'feed'")
+			_, err := restored.Exec(t.Context(), "UPDATE sales.orders SET size = 7")
+			testutil.ExpectError(t, err, "refused")
+		}
 	})
 }

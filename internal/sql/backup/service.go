@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/feed"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -24,6 +25,8 @@ type Service struct {
 	Jobs      *jobs.Registry
 	Catalogs  *schema.Cache
 	Sequences *table.Sequences
+	// Feeds is nil without a cluster, which then has no archive.
+	Feeds *feed.Service
 	// Version and Cluster are those of Origin.
 	Version, Cluster string
 }
@@ -34,7 +37,10 @@ func (s *Service) RegisterJobs() {
 		Name: backupKind, Run: s.runBackup, ProcessSpan: s.exportSpan,
 		RollBack: func(context.Context, kv.Txn, *jobs.Execution) error { return nil },
 	})
-	s.Jobs.Register(jobs.Kind{Name: restoreKind, Run: s.runRestore, ProcessSpan: s.importSpan, RollBack: discardRestoredRows})
+	s.Jobs.Register(jobs.Kind{
+		Name: restoreKind, Run: s.runRestore, ProcessSpan: s.importSpan, ServeCall: s.replayChanges, RollBack: discardRestoredRows,
+	})
+	s.Jobs.Register(jobs.Kind{Name: archiveKind, Run: s.runArchive, ServeCall: s.serveArchiveCall, RollBack: s.endArchive, IsContinuous: true})
 }
 
 // ServeRequest runs the jobspb.BackupRequest in input, which a superuser has sent. report receives lines for that user.
@@ -47,6 +53,12 @@ func (s *Service) ServeRequest(ctx context.Context, input io.Reader, report func
 	if len(encoded) > maxRequestBytes || proto.Unmarshal(encoded, request) != nil || len(request.ProtoReflect().GetUnknown()) > 0 {
 		return pgerror.New(pgerrcode.BadCopyFileFormat, "the request is malformed, or of a later release")
 	}
+	switch request.Action {
+	case jobspb.BackupRequest_STOP_ARCHIVE:
+		return s.stopArchive(ctx, report)
+	case jobspb.BackupRequest_DESCRIBE_ARCHIVE:
+		return s.describeActiveArchive(ctx, report)
+	}
 	l, err := openLocation(request.Location)
 	if err != nil {
 		return err
@@ -56,6 +68,8 @@ func (s *Service) ServeRequest(ctx context.Context, input io.Reader, report func
 		return s.backUp(ctx, request, l, report)
 	case jobspb.BackupRequest_RESTORE:
 		return s.restoreLocation(ctx, request, l, report)
+	case jobspb.BackupRequest_START_ARCHIVE:
+		return s.startArchive(ctx, request, l, report)
 	}
 	return pgerror.Unsupported("the backup action %d", request.Action)
 }

@@ -179,6 +179,14 @@ func getDescriptorPrefix() []byte {
 	return kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, descriptorIndex)
 }
 
+// ListCatalogSpans returns the rows that Cache.GetCatalog reads, and the states of sequences.
+func ListCatalogSpans() []kv.Span {
+	return []kv.Span{
+		kv.PrefixSpan(kv.SchemaVersionKey), kv.PrefixSpan(getDescriptorPrefix()),
+		kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, SequenceStateIndex)),
+	}
+}
+
 // getDescriptorKey widens oid so that its encoding does not start with 0xFF.
 func getDescriptorKey(oid OID) []byte {
 	return binary.BigEndian.AppendUint64(getDescriptorPrefix(), uint64(oid))

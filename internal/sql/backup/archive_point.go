@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+)
+
+// findArchivePoint returns what restores the archive to asOf, or to its last restorable time if that is hlc.MaxTimestamp.
+func (l *location) findArchivePoint(ctx context.Context, asOf hlc.Timestamp) (*jobspb.ArchivePoint, error) {
+	index, err := l.readArchiveIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, chain := range slices.Backward(index.Chains) {
+		through := int64(asOf)
+		if asOf == hlc.MaxTimestamp {
+			through = chain.Through
+		}
+		if base := findBase(chain, through); base != nil {
+			return l.buildArchivePoint(ctx, chain, base, through)
+		}
+	}
+	return nil, pgerror.New(gapCode, "%s cannot restore that time.\n%s", l.formatURL(), strings.Join(describePeriods(index), "\n"))
+}
+
+func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, base *jobspb.Base, through int64) (*jobspb.ArchivePoint, error) {
+	point := &jobspb.ArchivePoint{BaseDirectory: getBaseDirectory(chain.Start, base.Number)}
+	files, err := l.enterDirectory(point.BaseDirectory).readManifest(ctx, manifestName)
+	if err != nil {
+		return nil, err
+	}
+	rows := schemaRows{rows: map[string]kv.Row{}}
+	for _, pair := range files.SchemaRows {
+		rows.rows[string(pair.Key)] = pair.Row
+	}
+	for _, stream := range chain.Streams {
+		if stream.End != 0 && stream.End < through {
+			continue
+		}
+		period := &jobspb.StreamPeriod{ChainStart: chain.Start, Stream: stream, After: max(base.Snapshot, stream.Start), Through: through}
+		if point.Periods = append(point.Periods, period); stream.Home == uint32(kv.GlobalHome) {
+			if err := l.visitChanges(ctx, period, changeVisitor{visitChange: rows.applyChange}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	catalog, err := new(schema.Cache).GetCatalog(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	editor := omitChanges(catalog).Edit()
+	editor.RecordOIDNumbering(files.Catalog.GetOIDNumbering())
+	manifest := &Manifest{Origin: files.Origin, SnapshotTime: hlc.Timestamp(through).Time(), Catalog: editor.Catalog}
+	manifest.Regions = catalog.GetRegions(files.Regions)
+	if err := manifest.readSequences(ctx, rows); err != nil {
+		return nil, err
+	}
+	point.Manifest, err = json.Marshal(manifest)
+	return point, err
+}
+
+// schemaRows has the rows of schema.ListCatalogSpans. It implements the methods of kv.Txn that read those.
+type schemaRows struct {
+	kv.Txn
+	rows map[string]kv.Row
+}
+
+func (s schemaRows) applyChange(key []byte, row kv.Row) error {
+	if bytes.Equal(key[2:kv.KeyspacePrefixLength], kv.SchemaVersionKey[2:kv.KeyspacePrefixLength]) {
+		s.rows[string(key)] = bytes.Clone(row)
+	}
+	return nil
+}
+
+func (s schemaRows) GetSchemaVersion(context.Context) (int64, error) {
+	version, _ := s.rows[string(kv.SchemaVersionKey)].GetInt(1)
+	return version, nil
+}
+
+func (s schemaRows) Get(_ context.Context, keys [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+	for i, key := range keys {
+		rows[i] = s.rows[string(key)]
+	}
+	return nil
+}
+
+func (s schemaRows) Scan(_ context.Context, scans []kv.Scan, _ kv.ReadOptions) error {
+	for i := range scans {
+		scan := &scans[i]
+		scan.Pairs, scan.Done = nil, true
+		for key, row := range s.rows {
+			if row != nil && scan.Span.Contains([]byte(key)) {
+				scan.Pairs = append(scan.Pairs, kv.Pair{Key: []byte(key), Row: row})
+			}
+		}
+		slices.SortFunc(scan.Pairs, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	return nil
+}
