@@ -20,7 +20,7 @@ func TestWorkingSetFollowsOnlyTaggedFields(t *testing.T) {
 		value    any `prefetch:"follow"`
 		untagged *isolatedObject
 	}
-	child := &inner{buffer: make([]byte, 0, 4*maxSliceBytes)}
+	child := &inner{buffer: make([]byte, 0, 4*maxSliceBytes), absent: nil}
 	root := &outer{inline: inner{buffer: make([]byte, 1)}, child: child, value: 1, untagged: new(isolatedObject)}
 	var set WorkingSet
 	set.Collect(root, nil)

@@ -53,9 +53,9 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 		*mode = 1 + *mode%Dependent // The high bits are flags of the encoding.
 	}
 	if write, isWrite := value.Addr().Interface().(*Write); isWrite && random.IntN(2) == 0 {
-		write.Kind, write.Run = Add, nil
+		write.Kind, write.Run, write.IsMoved = Add, nil, false // IsMoved is not sent.
 	} else if isWrite {
-		write.Kind, write.Hold = Bulk, nil
+		write.Kind, write.Hold, write.IsMoved = Bulk, nil, false
 	}
 }
 
