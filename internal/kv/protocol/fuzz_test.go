@@ -50,7 +50,7 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 		}
 	}
 	if mode, isMode := value.Addr().Interface().(*PrepareMode); isMode {
-		*mode = 1 + *mode%Dependent // The high bits are flags of the encoding.
+		*mode = 1 + *mode%Dependent
 	}
 	if write, isWrite := value.Addr().Interface().(*Write); isWrite && random.IntN(2) == 0 {
 		write.Kind, write.Run, write.IsMoved = Add, nil, false // IsMoved is not sent.
