@@ -78,6 +78,7 @@ type Group struct {
 
 // Wake requests a call to StateMachine.TakeProposals.
 func (g *Group) Wake() {
+	g.manager.noteCommand()
 	if !g.isWoken.Load() && !g.isWoken.Swap(true) {
 		g.manager.wakeProposer.Notify()
 	}
@@ -100,8 +101,7 @@ func (g *Group) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(g.publ
 // WakeUrgently is Wake for a command that is not paced, because other transactions wait for its locks.
 func (g *Group) WakeUrgently() {
 	g.isWoken.Store(true)
-	g.manager.hasUrgentCommand.Store(true)
-	g.manager.wakeProposer.Notify()
+	g.manager.expediteBatch()
 }
 
 // Leader returns the last known leader, or zero.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
@@ -33,8 +32,7 @@ type Manager struct {
 	wakeProposer *eventloop.Signal
 	sideloader   *sideload.Endpoint
 	witnessStore *witness.Store
-	// hasUrgentCommand makes the next batch of proposals due at once.
-	hasUrgentCommand atomic.Bool
+	pacer        batchPacer
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
 	// because its holder waits for I/O.
 	reconcileToken chan struct{}

@@ -80,11 +80,30 @@ func TestBatchIntervalFollowsTheQueueDelay(t *testing.T) {
 	})
 }
 
-func TestBusyNodeProposesOncePerTick(t *testing.T) {
+func TestBusyNodeProposesOncePerTickOrFullBatch(t *testing.T) {
+	runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
+		const batchCount = 20
+		c.nodes[1].isBusy.Store(true)
+		for writesPerBatch, interval := range map[int]time.Duration{10: maxBatchInterval, fullBatchCommandCount: maxBatchInterval / 5} {
+			c.nodes[1].syncCount.Store(0)
+			var writers sync.WaitGroup
+			for range batchCount * writesPerBatch {
+				writers.Go(write)
+				time.Sleep(interval / time.Duration(writesPerBatch))
+			}
+			writers.Wait()
+			if count := c.nodes[1].syncCount.Load(); count < batchCount || count > batchCount*3/2 {
+				t.Errorf("%d syncs with %d writes per %v, expected about %d", count, writesPerBatch, interval, batchCount)
+			}
+		}
+	})
+}
+
+func TestClosedLoopWritersOnABusyNodeDoNotWaitForTicks(t *testing.T) {
 	runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
 		c.nodes[1].isBusy.Store(true)
-		if cycle := measureWriteCycle(8, pacedSyncDelay/4, write); (cycle - maxBatchInterval).Abs() > maxBatchInterval/20 {
-			t.Errorf("a write took %v, expected about %v", cycle, maxBatchInterval)
+		if cycle := measureWriteCycle(8, pacedSyncDelay/4, write); cycle > pacedSyncDelay*5/2 {
+			t.Errorf("a write took %v with syncs of %v", cycle, pacedSyncDelay)
 		}
 	})
 }
