@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// flushInterval keeps short the steps of a flush that cannot pause: its sort and its commit.
 	flushInterval = 100 * time.Millisecond
+	// A group's flush covers up to maxFlushedIntervalCount intervals, since a denser batch costs less per row. It covers
+	// fewer if they hold over maxFlushBytes, which keeps short the steps that cannot pause: its sort and its commit.
+	maxFlushedIntervalCount = 10
+	maxFlushBytes           = 4 << 20
 	// initialFlushPause spreads a busy node's flush over most of flushInterval. Done in a fifth of that time, it
 	// overloads the node meanwhile (journal/design/tail-latency.md).
 	initialFlushPause = 4 * time.Millisecond
@@ -54,13 +57,27 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 			continue
 		}
 		r.store.SliceWrites(schedule)
-		err := r.flushLocked(through, pins, resolved, feeds)
+		err := r.flushLocked(r.roundFlushTimestamp(through), pins, resolved, feeds)
 		r.flushMutex.Unlock()
 		if err != nil {
 			r.fail(fmt.Errorf("flushing group %d: %w", group, err))
 		}
 	}
 	h.pauseStandbys(through)
+}
+
+// roundFlushTimestamp rounds through down to the end of this replica's last flush period. The periods of a node's groups,
+// and those of a group's replicas, end at different ticks.
+func (r *Replica) roundFlushTimestamp(through hlc.Timestamp) hlc.Timestamp {
+	r.mutex.RLock()
+	bytesPerInterval := r.state.Versions.ByteCount() / int(protocol.FlushDelay/flushInterval)
+	r.mutex.RUnlock()
+	intervalCount := min(maxFlushBytes/(bytesPerInterval+1), maxFlushedIntervalCount)
+	if intervalCount <= 1 {
+		return through
+	}
+	phase := (hlc.Timestamp(r.state.Group.ID) + hlc.Timestamp(r.host.Node)) * hlc.Timestamp(flushInterval)
+	return through - (through+phase)%(hlc.Timestamp(intervalCount)*hlc.Timestamp(flushInterval))
 }
 
 func (r *Replica) flushLocked(
