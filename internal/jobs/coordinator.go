@@ -29,6 +29,9 @@ func (r *Registry) findCoordinator() kv.NodeID {
 	return r.config.Router.GetLeaderHint(kv.GlobalGroup)
 }
 
+// GetCoordinator returns the node that presumably calls Kind.Run, or zero.
+func (r *Registry) GetCoordinator() kv.NodeID { return r.findCoordinator() }
+
 // WakeCoordinator makes the coordinator look for work now. It is best effort and does not block.
 func (r *Registry) WakeCoordinator() {
 	if coordinator := r.findCoordinator(); coordinator == r.node {

@@ -110,7 +110,8 @@ func (e *Engine) findStatement(text string) (*statement, error) {
 	result.Statement = executor.Statement{
 		Statement: parsed, Fingerprint: result.statistics.fingerprint, History: result.statistics.newHistory(),
 	}
-	result.mayContainPassword = parsed.Node.GetCreateRoleStmt() != nil || parsed.Node.GetAlterRoleStmt() != nil
+	result.mayContainPassword = parsed.Node.GetCreateRoleStmt() != nil || parsed.Node.GetAlterRoleStmt() != nil ||
+		parsed.Node.GetCreateSubscriptionStmt() != nil || parsed.Node.GetAlterSubscriptionStmt() != nil
 	if parsed.MaxStaleness != "" {
 		if result.StalenessBound, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
 			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`,

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"net"
 	"slices"
 	"sync"
 
@@ -35,6 +36,7 @@ import (
 	"regionsql/internal/sql/routine"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
+	"regionsql/internal/sql/subscription"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/transport"
@@ -69,8 +71,9 @@ type Config struct {
 	IsFollower func() bool
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
-	// Feeds, unless nil, enables logical replication and archives.
+	// Feeds, unless nil, enables logical replication and archives. Dial then connects subscriptions to their publishers.
 	Feeds *feed.Service
+	Dial  func(ctx context.Context, address string) (net.Conn, error)
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
 	// ClusterID identifies the cluster in its backups.
@@ -97,6 +100,7 @@ type Engine struct {
 	backups       *backup.Service
 	locks         *sessionlock.Manager
 	logical       *logical.Node
+	subscriptions *subscription.Service
 	statements    statementCache
 	statistics    statisticsTable
 	admission     *admission.Controller
@@ -142,6 +146,7 @@ func NewEngine(config Config) *Engine {
 	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Feeds != nil {
 		e.enableLogicalReplication()
+		e.enableSubscriptions()
 	}
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
+	"regionsql/internal/sql/subscription"
 )
 
 // utility runs one statement that has no plan.
@@ -51,7 +52,7 @@ func (st *statement) needsOwnTransaction() bool {
 	}
 	node := st.Node
 	return node.GetDiscardStmt().GetTarget() == pg_query.DiscardMode_DISCARD_ALL ||
-		node.GetCreatedbStmt() != nil || node.GetDropdbStmt() != nil ||
+		node.GetCreatedbStmt() != nil || node.GetDropdbStmt() != nil || subscription.GetTag(node) != "" ||
 		node.GetIndexStmt().GetConcurrent() || node.GetDropStmt().GetConcurrent()
 }
 
@@ -59,6 +60,8 @@ func (st *statement) needsOwnTransaction() bool {
 func findUtility(node *pg_query.Node) *utility {
 	if ddl.GetTag(node) != "" {
 		return newUtility(node, (*Session).runSchemaChange)
+	} else if subscription.GetTag(node) != "" {
+		return newUtility(node, (*Session).runSubscriptionStatement)
 	} else if executor.IsPlanned(node) {
 		return nil
 	}

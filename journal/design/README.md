@@ -121,3 +121,4 @@
 | [Domains and composite types](user-types.md) | Their representation and stored format |
 | [Notifications between nodes](notifications.md) | Outboxes in memory; disconnection after a possible loss |
 | [GIN indexes](inverted-indexes.md) | Hashed tokens; intersection without statistics |
+| [Change feeds and subscriptions](change-feeds.md) | One path from the flush; timestamps as LSNs; applying through SQL |

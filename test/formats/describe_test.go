@@ -35,6 +35,7 @@ var jsonFiles = map[string][]string{
 	"sql/exec/explain_format.go":  nil,
 	"sql/logical/node.go":         {"sql/logical.HoldStatus", "sql/logical.ExportedSnapshot"},
 	"sql/logical/slot.go":         {"sql/logical.SlotState"},
+	"sql/subscription/service.go": {"sql/subscription.Status"},
 	"sql/schema/storage.go":       {"sql/schema.document"},
 	"status/page.go":              nil,
 	"status/report.go":            {"status.nodeReport"},

@@ -9,4 +9,10 @@ var feedMutations = []mutation{
 		"min(limit, feeds.KnownThrough))", "min(hlc.MaxTimestamp, feeds.KnownThrough))"},
 	{"feed", "TestS33StreamHasEveryCommitAcrossMovesAndFailures", "kv/changelog/log.go", "l.publish(loaded, true)", ""},
 	{"feed", "TestS34StreamWaitsForTheExportOfACommit", "feed/stream.go", "EnforcedLosses > 0", "EnforcedLosses > 9"},
+	{"sql/subscription", "TestLateCommitOfAnEarlierWorkerIsNotRepeated", "sql/subscription/worker.go",
+		"err == nil && !reflect.DeepEqual(stored, w.progress)", "err == nil && stored.position == 1"},
+	{"sql/subscription", "TestEachChangeIsAppliedOnceWhileNodesFail", "sql/subscription/worker.go",
+		"start := w.progress.position", "start := pglogrepl.LSN(0)"},
+	{"sql/subscription", "TestRefreshCopiesFromTheStreamsPosition", "sql/subscription/worker.go", "err == nil && hasCopiedTables", "!hasCopiedTables && false"},
+	{"sql/subscription", "TestFailedChangeStopsTheSubscription", "sql/subscription/apply.go", "count == int64(len(group)) ||", "count <= int64(len(group)) ||"},
 }

@@ -108,7 +108,7 @@ func (q *eventQueue) addKeyEvents(w *rowWriter, change *rowChange) error {
 		return nil
 	}
 	for _, r := range w.references {
-		if !r.isCausedBy(w.batch, change) {
+		if q.state.SkipsForeignKeys && r.event != parentMoved || !r.isCausedBy(w.batch, change) {
 			continue
 		}
 		q.activity[r.number].parentHomes |= 1 << change.oldHome
@@ -121,7 +121,7 @@ func (q *eventQueue) addKeyEvents(w *rowWriter, change *rowChange) error {
 		}
 	}
 	for _, key := range w.foreignKeys {
-		if change.newRow == nil || !key.needsParent(change.newRow) {
+		if change.newRow == nil || q.state.SkipsForeignKeys && !key.SharesRegion() || !key.needsParent(change.newRow) {
 			continue
 		}
 		if err := q.addChild(w, key, change); err != nil {

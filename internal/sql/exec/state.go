@@ -63,6 +63,8 @@ type Context struct {
 	Transition *TransitionTables
 	// IsReplica stands for session_replication_role = 'replica'.
 	IsReplica bool
+	// SkipsForeignKeys is set in the session of a subscription. A row still takes its region from its parent.
+	SkipsForeignKeys bool
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
 }

@@ -122,6 +122,16 @@ type SubscribedTable struct {
 	Table OID
 	// CopyID, unless zero, identifies the initial copy that the table needs.
 	CopyID int64 `json:",omitempty"`
+	// IsRemoved is set once the publications lack the table. The slot may still have its earlier changes.
+	IsRemoved bool `json:",omitempty"`
+}
+
+// FindTable returns the entry of table, or nil.
+func (s *Subscription) FindTable(table OID) *SubscribedTable {
+	if index := slices.IndexFunc(s.Tables, func(entry SubscribedTable) bool { return entry.Table == table }); index >= 0 {
+		return &s.Tables[index]
+	}
+	return nil
 }
 
 // The names of publications and subscriptions lie in their database, apart from namespaces: no identifier has a NUL.

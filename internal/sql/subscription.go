@@ -1,0 +1,225 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
+	"regionsql/internal/sql/subscription"
+	"regionsql/internal/sql/types"
+)
+
+func init() {
+	registerSubscriptionView("pg_catalog.pg_stat_subscription", "subid oid, subname name, pid int4, relid oid, received_lsn pg_lsn, "+
+		"last_msg_send_time timestamptz, last_msg_receipt_time timestamptz, latest_end_lsn pg_lsn, latest_end_time timestamptz", listWorkerRows)
+	registerSubscriptionView("pg_catalog.pg_subscription_rel", "srsubid oid, srrelid oid, srsubstate char, srsublsn pg_lsn", listSubscribedTableRows)
+}
+
+func (e *Engine) enableSubscriptions() {
+	e.subscriptions = subscription.NewService(subscription.Config{
+		Host: e.config.Feeds.Host, Store: e.config.Store, Jobs: e.config.Jobs, Catalogs: &e.node.Catalogs, ClusterID: e.config.ClusterID,
+		OpenSession: e.openApplySession, Dial: e.config.Dial,
+	})
+}
+
+func (s *Session) runSubscriptionStatement(_ *step, node *pg_query.Node) (completion, error) {
+	tag := subscription.GetTag(node)
+	if err := s.txn.CheckWritable(tag); err != nil {
+		return completion{}, err
+	} else if !s.txn.Request.IsSingleStatement || s.execution.Depth > 0 {
+		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction, "%s cannot run inside a transaction block", tag)
+	} else if err := s.refreshCatalog(0); err != nil {
+		return completion{}, err
+	} else if !s.isSuperuser() {
+		return completion{}, pgerror.New(pgerrcode.InsufficientPrivilege, "must be superuser to run %s", tag)
+	} else if _, err := s.engine.getLogicalNode(); err != nil {
+		return completion{}, err
+	}
+	s.txn.Request.IsIrreversible = true
+	return newCompletion(tag), s.engine.subscriptions.Execute(s.execution.Ctx, subscription.Request{
+		Statement: node, Catalog: s.getCatalog(), Database: s.database.OID, User: s.settings.GetUser(), WriteNotice: s.writeNotice,
+	})
+}
+
+// registerSubscriptionView adds a view that has the rows of listRows for each subscription.
+func registerSubscriptionView(name, columns string, listRows func(*Session, *schema.Subscription, subscription.Status) [][]types.Value) {
+	registerView(name, columns, func(s *Session) (rows [][]types.Value) {
+		subscriptions := s.getCatalog().ListSubscriptions()
+		if len(subscriptions) == 0 {
+			return nil
+		}
+		pgerror.Must(s.engine.getLogicalNode())
+		statuses := s.engine.subscriptions.CollectStatuses(s.execution.Ctx)
+		for _, described := range subscriptions {
+			rows = append(rows, listRows(s, described, statuses[described.OID])...)
+		}
+		return rows
+	})
+}
+
+func listWorkerRows(_ *Session, described *schema.Subscription, status subscription.Status) [][]types.Value {
+	convertTime := func(t time.Time) types.Value { return nullUnless(!t.IsZero(), types.NewTimestamp(t)) }
+	return [][]types.Value{{
+		types.NewInt(int64(described.OID)), types.NewString(described.Name),
+		nullUnless(status.ProcessID != 0, types.NewInt(int64(status.ProcessID))),
+		nullUnless(status.CopiedTable != 0, types.NewInt(int64(status.CopiedTable))),
+		nullUnless(status.Received != 0, types.NewLSN(uint64(status.Received))), convertTime(status.SendTime), convertTime(status.ReceiptTime),
+		nullUnless(status.Applied != 0, types.NewLSN(uint64(status.Applied))), convertTime(status.AppliedTime),
+	}}
+}
+
+func nullUnless(isPresent bool, value types.Value) types.Value {
+	if !isPresent {
+		return types.Null
+	}
+	return value
+}
+
+func listSubscribedTableRows(s *Session, described *schema.Subscription, status subscription.Status) (rows [][]types.Value) {
+	uncopied := pgerror.Must(s.engine.subscriptions.ListUncopiedTables(s.execution.Ctx, described))
+	for _, table := range described.Tables {
+		state := "r"
+		if isUncopied := slices.Contains(uncopied, table.Table); isUncopied && table.Table == status.CopiedTable {
+			state = "d"
+		} else if isUncopied {
+			state = "i"
+		}
+		if described.Database == s.database.OID && !table.IsRemoved && s.getCatalog().GetTable(table.Table) != nil {
+			rows = append(rows, []types.Value{
+				types.NewInt(int64(described.OID)), types.NewInt(int64(table.Table)), types.NewString(state), types.Null,
+			})
+		}
+	}
+	return rows
+}
+
+// applySession implements subscription.Session.
+type applySession struct {
+	*Session
+	output       *countingClient
+	stopWatching func() bool
+}
+
+func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string) (subscription.Session, error) {
+	login, err := e.StartLogin(ctx, parameters)
+	if err != nil {
+		return nil, err
+	}
+	output := new(countingClient)
+	s, err := login.OpenSession(output, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	s.execution.SkipsForeignKeys = true
+	terminate := func() { s.Terminate(pgerror.New(pgerrcode.AdminShutdown, "the subscription's worker is stopping")) }
+	return &applySession{s, output, context.AfterFunc(ctx, terminate)}, nil
+}
+
+func (a *applySession) Close() {
+	a.stopWatching()
+	a.Session.Close()
+}
+
+// runRequest surrounds run with the calls of a client's connection.
+func (a *applySession) runRequest(run func() error) (rowCount int64, err error) {
+	if err = a.GetTermination(); err == nil {
+		func() {
+			defer a.RecoverPanic(&err)
+			err = run()
+		}()
+	}
+	if err != nil {
+		err = a.Fail(err)
+	}
+	a.FinishRequest()
+	if tags := a.output.tags; len(tags) > 0 {
+		rowCount = int64(binary.BigEndian.Uint64(tags[len(tags)-8:]))
+	}
+	return rowCount, cmp.Or(err, a.output.Flush())
+}
+
+func (a *applySession) Run(statement string, parameters ...[]byte) (int64, error) {
+	return a.runRequest(func() error {
+		if len(parameters) == 0 {
+			return a.RunQuery(statement)
+		} else if err := a.Prepare("", statement, make([]uint32, len(parameters))); err != nil {
+			return err
+		} else if err := a.Bind(&Binding{Parameters: parameters}); err != nil {
+			return err
+		}
+		return a.Execute("", 0, true)
+	})
+}
+
+func (a *applySession) Copy(statement string, input io.Reader) error {
+	a.output.copyInput = input
+	_, err := a.Run(statement)
+	return err
+}
+
+func (a *applySession) RunInTransaction(oid schema.OID, body func(kv.Txn, *schema.Catalog) error) error {
+	run := func(s *Session, _ *step) (completion, error) {
+		if err := s.beginStatement(sqltxn.StatementStart{MayWrite: true}); err != nil {
+			return completion{}, err
+		}
+		s.txn.Schema.RecordUse(oid)
+		return newCompletion("UPDATE"), body(s.execution.Txn, s.getCatalog())
+	}
+	_, err := a.runRequest(func() error {
+		return a.runStep(&step{prepared: &prepared{text: "-- progress", statement: &statement{utility: &utility{run: run}}}, isLast: true})
+	})
+	return err
+}
+
+// countingClient is a Client whose output has only the row count of each command tag, in 8 bytes.
+type countingClient struct {
+	tags         []byte
+	flushedBytes int64
+	copyInput    io.Reader
+}
+
+func (c *countingClient) WriteCommandTag(_ string, rowCount int64) {
+	c.tags = binary.BigEndian.AppendUint64(c.tags, uint64(rowCount))
+}
+
+func (c *countingClient) GetOffsets() (flushed, written int64) {
+	return c.flushedBytes, c.flushedBytes + int64(len(c.tags))
+}
+
+func (c *countingClient) Retract(offset int64) (messages []byte) {
+	c.tags, messages = c.tags[:offset-c.flushedBytes], c.tags[offset-c.flushedBytes:]
+	return messages
+}
+
+func (c *countingClient) Flush() error {
+	c.flushedBytes, c.tags = c.flushedBytes+int64(len(c.tags)), c.tags[:0]
+	return nil
+}
+
+func (c *countingClient) Restore(messages []byte)                  { c.tags = append(c.tags, messages...) }
+func (c *countingClient) StartCopyIn(bool, int) (io.Reader, error) { return c.copyInput, c.Flush() }
+
+func (*countingClient) WriteRowDescription([]exec.Column, Formats)                 {}
+func (*countingClient) WriteRow(*types.Env, []exec.Column, Formats, []types.Value) {}
+func (*countingClient) WriteEmptyQuery()                                           {}
+func (*countingClient) WritePortalSuspended()                                      {}
+func (*countingClient) WriteNotice(string, *pgerror.Error)                         {}
+func (*countingClient) WriteParameterStatus(string, string)                        {}
+func (*countingClient) IsSyncNext() (bool, error)                                  { return true, nil }
+func (*countingClient) PeekStatements(func(string, string) bool)                   {}
+func (*countingClient) StartCopyOut(bool, int)                                     {}
+func (*countingClient) WriteCopyData([]byte)                                       {}
+func (*countingClient) FinishCopyOut()                                             {}
+func (*countingClient) StartCopyBoth() (func() ([]byte, error), error)             { return nil, io.EOF }
+func (*countingClient) Interrupt()                                                 {}

@@ -1,0 +1,419 @@
+package subscription
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pglogrepl"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// A statement costs up to a round trip to another region, so changes share statements:
+//
+//	UPDATE t SET n = v.n1::int4 FROM unnest($1::text[], $2::text[]) v (o0, n1) WHERE t.id = v.o0::int4
+//
+// The changes of one key stay in order, and its consecutive updates become one. The order of different keys can matter to a unique
+// index. So after an error, each half of the changes runs by itself, down to the single change that cannot be applied.
+
+const (
+	insertOperation   = pglogrepl.MessageTypeInsert
+	updateOperation   = pglogrepl.MessageTypeUpdate
+	deleteOperation   = pglogrepl.MessageTypeDelete
+	truncateOperation = pglogrepl.MessageTypeTruncate
+)
+
+var operationNames = map[pglogrepl.MessageType]string{
+	insertOperation: "INSERT", updateOperation: "UPDATE", deleteOperation: "DELETE", truncateOperation: "TRUNCATE",
+}
+
+// row has a value for each column of a target.
+type row = []*pglogrepl.TupleDataColumn
+
+// target is the local table of a relation.
+type target struct {
+	name tableName
+	// columns is parallel to those of the relation, and keyIndexes selects those that find a row.
+	columns    []*schema.Column
+	keyIndexes []int
+	depth      int
+	// allowsDuplicates is set if the key is the whole row, and hasTriggers if a trigger can observe the order of the changes.
+	allowsDuplicates, hasTriggers bool
+}
+
+// resolveTarget returns nil for a table whose initial copy, from a later snapshot, has the change.
+func (w *worker) resolveTarget(relation *pglogrepl.RelationMessage) (*target, error) {
+	t := &target{name: tableName{relation.Namespace, relation.RelationName}}
+	table, err := t.name.resolve(w.catalog, w.subscription.Database)
+	if err != nil {
+		return nil, err
+	}
+	if entry := w.subscription.FindTable(table.OID); entry == nil {
+		return nil, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the table is not subscribed: run ALTER SUBSCRIPTION ... REFRESH PUBLICATION")
+	} else if w.progress.needsCopy(*entry) {
+		return nil, nil
+	}
+	var primaryIndexes []int
+	for i, published := range relation.Columns {
+		ordinal := slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.Name == published.Name && !c.Hidden && c.Generated == "" })
+		if ordinal < 0 {
+			return nil, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `the table is missing the replicated column "%s"`, published.Name)
+		}
+		column := &table.Columns[ordinal]
+		if t.columns = append(t.columns, column); published.Flags&1 != 0 {
+			t.keyIndexes = append(t.keyIndexes, i)
+		}
+		if slices.ContainsFunc(table.Indexes[0].Columns, func(c schema.IndexColumn) bool { return c.Column == column.ID }) {
+			primaryIndexes = append(primaryIndexes, i)
+		}
+	}
+	if relation.ReplicaIdentity == byte(schema.FullIdentity) {
+		if t.allowsDuplicates = table.Indexes[0].Hidden || len(primaryIndexes) < len(table.Indexes[0].Columns); !t.allowsDuplicates {
+			t.keyIndexes = primaryIndexes
+		}
+	}
+	t.depth = getDepth(w.catalog, table)
+	t.hasTriggers = slices.ContainsFunc(table.Triggers, func(trigger *schema.Trigger) bool { return trigger.IsActive(true) })
+	return t, nil
+}
+
+// changeError is the failure of a change in the transaction commit.
+type changeError struct {
+	error
+	commit pglogrepl.LSN
+}
+
+func (e *changeError) Unwrap() error { return e.error }
+
+func describeFailure(c change, err error) error {
+	if err == nil || isTransient(err) {
+		return err
+	}
+	relation, values := c.relations[0], c.oldRow
+	if values == nil {
+		values = c.newRow
+	}
+	hasKey := slices.ContainsFunc(relation.Columns, func(column *pglogrepl.RelationMessageColumn) bool { return column.Flags&1 != 0 })
+	var names, texts []string
+	for i, value := range values {
+		if text := "null"; relation.Columns[i].Flags&1 != 0 || !hasKey {
+			if value.DataType == pglogrepl.TupleDataTypeText {
+				text = fmt.Sprintf("%.64s", value.Data)
+			}
+			names, texts = append(names, relation.Columns[i].Name), append(texts, text)
+		}
+	}
+	key := ""
+	if names != nil {
+		key = fmt.Sprintf(" with key (%s)=(%s)", strings.Join(names, ", "), strings.Join(texts, ", "))
+	}
+	return &changeError{addContext(err, "cannot apply %s on %s%s of the transaction at %v",
+		operationNames[c.operation], tableName{relation.Namespace, relation.RelationName}, key, c.commit), c.commit}
+}
+
+// rowChange is a change that is not a truncation.
+type rowChange struct {
+	change
+	*target
+}
+
+func (w *worker) applyChanges(changes []change) error {
+	targets := map[*pglogrepl.RelationMessage]*target{}
+	var shared []rowChange
+	flush := func() error {
+		defer func() { shared = nil }()
+		return w.applyOrBisect(shared)
+	}
+	for _, c := range changes {
+		var names []string
+		for _, relation := range c.relations {
+			t, isResolved := targets[relation]
+			if !isResolved {
+				var err error
+				if t, err = w.resolveTarget(relation); err != nil {
+					c.relations = []*pglogrepl.RelationMessage{relation}
+					return cmp.Or(flush(), describeFailure(c, err))
+				}
+				targets[relation] = t
+			}
+			if t != nil && c.operation == truncateOperation {
+				names = append(names, t.name.String())
+			}
+		}
+		t := targets[c.relations[0]]
+		if names == nil && (t == nil || c.operation == truncateOperation) {
+			continue
+		} else if names == nil && !t.hasTriggers && (!t.allowsDuplicates || c.operation == insertOperation) {
+			shared = append(shared, rowChange{c, t})
+			continue
+		}
+		err := flush()
+		if err == nil && names != nil {
+			err = describeFailure(c, w.truncate(names, c.restartsSequences))
+		} else if err == nil {
+			err = describeFailure(c, w.applyOne(rowChange{c, t}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+func (w *worker) truncate(names []string, restartsSequences bool) error {
+	statement := "TRUNCATE " + strings.Join(names, ", ")
+	if restartsSequences {
+		statement += " RESTART IDENTITY"
+	}
+	return w.runStatement(statement)
+}
+
+func (w *worker) applyOrBisect(changes []rowChange) error {
+	switch len(changes) {
+	case 0:
+		return nil
+	case 1:
+		return describeFailure(changes[0].change, w.applyOne(changes[0]))
+	}
+	err := w.runStatement("SAVEPOINT changes")
+	for _, group := range groupChanges(changes) {
+		if err == nil {
+			err = w.applyGroup(group)
+		}
+	}
+	if err == nil {
+		return w.runStatement("RELEASE changes")
+	} else if isTransient(err) {
+		return err
+	} else if err := cmp.Or(w.runStatement("ROLLBACK TO changes"), w.runStatement("RELEASE changes")); err != nil {
+		return err
+	} else if err := w.applyOrBisect(changes[:len(changes)/2]); err != nil {
+		return err
+	}
+	return w.applyOrBisect(changes[len(changes)/2:])
+}
+
+// applyOne also handles a table with equal rows, which no statement can tell apart.
+func (w *worker) applyOne(c rowChange) error {
+	if !c.allowsDuplicates || c.operation == insertOperation {
+		return w.applyGroup([]rowChange{c})
+	}
+	count, err := w.runGroup(lookupFormat, []rowChange{c})
+	if err != nil {
+		return err
+	} else if count <= 1 {
+		return w.applyGroup([]rowChange{c})
+	} else if _, err := w.runGroup(statementFormats[deleteOperation], []rowChange{c}); err != nil {
+		return err
+	}
+	inserts := slices.Repeat([]rowChange{{change{operation: insertOperation, newRow: c.oldRow}, c.target}}, int(count))
+	if c.operation == updateOperation {
+		inserts[0].newRow = mergeRows(c.oldRow, c.newRow)
+	} else {
+		inserts = inserts[1:]
+	}
+	return w.applyGroup(inserts)
+}
+
+// mergeRows returns update with the values of previous in the columns that it omits.
+func mergeRows(previous, update row) row {
+	merged := slices.Clone(update)
+	for i, value := range update {
+		if value.DataType == pglogrepl.TupleDataTypeToast {
+			merged[i] = previous[i]
+		}
+	}
+	return merged
+}
+
+// rowKey identifies a row by the text of its key.
+type rowKey struct {
+	table  tableName
+	values string
+}
+
+func (t *target) getKey(values row) rowKey {
+	var text []byte
+	for _, index := range t.keyIndexes {
+		text = append(append(text, values[index].Data...), 0)
+	}
+	return rowKey{t.name, string(text)}
+}
+
+// getNewKey is that of c.newRow, which omits the unchanged values that the publisher stores out of line.
+func (c rowChange) getNewKey() rowKey {
+	if c.operation == insertOperation {
+		return c.getKey(c.newRow)
+	}
+	return c.getKey(mergeRows(c.oldRow, c.newRow))
+}
+
+// listAssignedIndexes returns the columns that c writes.
+func (c rowChange) listAssignedIndexes() (indexes []int) {
+	for i, value := range c.newRow {
+		isSameKey := c.operation == updateOperation && slices.Contains(c.keyIndexes, i) &&
+			value.DataType == c.oldRow[i].DataType && string(value.Data) == string(c.oldRow[i].Data)
+		if value.DataType != pglogrepl.TupleDataTypeToast && (!isSameKey || c.allowsDuplicates) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// groupChanges returns the changes of each statement, in the order of their execution.
+func groupChanges(changes []rowChange) (groups [][]rowChange) {
+	// The changes of one round have distinct keys.
+	type scheduled struct {
+		rowChange
+		round int
+	}
+	var schedule []*scheduled
+	latestByKey, targetsByName, firstRound, lastRound := map[rowKey]*scheduled{}, map[tableName]*target{}, 0, 0
+	for _, c := range changes {
+		if previous := targetsByName[c.name]; previous != nil && previous != c.target {
+			firstRound = lastRound + 1 // The table has other columns now, and perhaps another key.
+		}
+		targetsByName[c.name] = c.target
+		var keys []rowKey
+		if c.oldRow != nil {
+			keys = append(keys, c.getKey(c.oldRow))
+		}
+		if c.newRow != nil && len(c.keyIndexes) > 0 && !c.allowsDuplicates {
+			keys = append(keys, c.getNewKey())
+		}
+		added := &scheduled{c, firstRound}
+		if c.operation == updateOperation && keys[0] == keys[len(keys)-1] {
+			if latest := latestByKey[keys[0]]; latest != nil && latest.target == c.target && latest.newRow != nil && latest.getNewKey() == keys[0] {
+				latest.newRow = mergeRows(latest.newRow, c.newRow)
+				continue
+			}
+		}
+		for _, key := range keys {
+			if latest := latestByKey[key]; latest != nil && latest != added {
+				added.round = max(added.round, latest.round+1)
+			}
+			latestByKey[key] = added
+		}
+		schedule, lastRound = append(schedule, added), max(lastRound, added.round)
+	}
+	// Within a round, deletions free the unique keys that updates and insertions may take.
+	getRank := func(s *scheduled) int { return strings.IndexByte("DUI", byte(s.operation)) }
+	slices.SortStableFunc(schedule, func(a, b *scheduled) int { return cmp.Or(a.round-b.round, a.depth-b.depth, getRank(a)-getRank(b)) })
+	type groupKey struct {
+		round     int
+		target    *target
+		operation pglogrepl.MessageType
+		assigned  string
+	}
+	indexes := map[groupKey]int{}
+	for _, s := range schedule {
+		var assigned []byte
+		for _, index := range s.listAssignedIndexes() {
+			assigned = append(assigned, byte(index>>8), byte(index))
+		}
+		key := groupKey{s.round, s.target, s.operation, string(assigned)}
+		if _, exists := indexes[key]; !exists {
+			indexes[key], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[key]] = append(groups[indexes[key]], s.rowChange)
+	}
+	return groups
+}
+
+// statementFormats take the table, the source of the values, the condition, the assigned columns and their values.
+var statementFormats = map[pglogrepl.MessageType]string{
+	insertOperation: "INSERT INTO %[1]s (%[4]s) OVERRIDING SYSTEM VALUE SELECT %[5]s FROM %[2]s",
+	updateOperation: "UPDATE %[1]s t SET (%[4]s) = ROW(%[5]s) FROM %[2]s WHERE %[3]s",
+	deleteOperation: "DELETE FROM %[1]s t USING %[2]s WHERE %[3]s",
+}
+
+const lookupFormat = "SELECT FROM %[1]s t, %[2]s WHERE %[3]s"
+
+// applyGroup runs one statement for changes that have the same target, operation and assigned columns.
+func (w *worker) applyGroup(group []rowChange) error {
+	first := group[0]
+	if first.operation != insertOperation && len(first.keyIndexes) == 0 {
+		return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the publisher has sent no replica identity")
+	}
+	count, err := w.runGroup(statementFormats[first.operation], group)
+	switch {
+	case err != nil || count == int64(len(group)) || first.hasTriggers && first.operation == insertOperation:
+		return err
+	case count < int64(len(group)):
+		return pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
+	}
+	return pgerror.New(pgerrcode.CardinalityViolation, "%d rows have that key", count)
+}
+
+func (w *worker) runGroup(format string, group []rowChange) (rowCount int64, err error) {
+	var arrays, aliases, conditions, assignedNames, assignedValues []string
+	var parameters [][]byte
+	first := group[0]
+	// addColumn returns the quoted name of the column at index, and the expression of its values.
+	addColumn := func(index int, isOld bool) (name, value string) {
+		parameters = append(parameters, encodeArray(group, index, isOld))
+		arrays, aliases = append(arrays, fmt.Sprintf("$%d::text[]", len(parameters))), append(aliases, fmt.Sprintf("c%d", len(parameters)))
+		column := first.columns[index]
+		return types.QuoteIdentifier(column.Name), fmt.Sprintf("v.c%d::%s", len(parameters), formatBaseType(column.Type))
+	}
+	for i := 0; i < len(first.keyIndexes) && first.oldRow != nil; i++ {
+		name, value := addColumn(first.keyIndexes[i], true)
+		if first.allowsDuplicates { // Some types have no equality.
+			conditions = append(conditions, fmt.Sprintf("t.%s::text IS NOT DISTINCT FROM %s::text", name, value))
+		} else {
+			conditions = append(conditions, fmt.Sprintf("t.%s = %s", name, value))
+		}
+	}
+	for _, index := range first.listAssignedIndexes() {
+		if name, value := addColumn(index, false); first.operation == updateOperation && first.columns[index].Identity == schema.IdentityAlways {
+			if format == statementFormats[updateOperation] { // No UPDATE may assign it, so it must be unchanged.
+				conditions = append(conditions, fmt.Sprintf("t.%s = %s", name, value))
+			}
+		} else {
+			assignedNames, assignedValues = append(assignedNames, name), append(assignedValues, value)
+		}
+	}
+	if format == statementFormats[updateOperation] && assignedNames == nil {
+		format = lookupFormat
+	}
+	source := fmt.Sprintf("unnest(%s) v (%s)", strings.Join(arrays, ", "), strings.Join(aliases, ", "))
+	return w.session.Run(fmt.Sprintf(format, first.name, source, strings.Join(conditions, " AND "),
+		strings.Join(assignedNames, ", "), strings.Join(assignedValues, ", ")), parameters...)
+}
+
+// formatBaseType omits the modifier, since an explicit cast would truncate a value that an assignment refuses.
+func formatBaseType(t types.Type) string {
+	if t = t.Base(); t.Definition != nil {
+		return t.GetQualifiedName()
+	}
+	return `pg_catalog."` + t.Name() + `"`
+}
+
+// encodeArray returns the text of an array with the old or the new value of the column at index in each change.
+func encodeArray(group []rowChange, index int, isOld bool) []byte {
+	text := []byte{'{'}
+	for _, c := range group {
+		values := c.newRow
+		if isOld {
+			values = c.oldRow
+		}
+		if values[index].DataType != pglogrepl.TupleDataTypeText {
+			text = append(text, "NULL,"...)
+			continue
+		}
+		text = append(text, '"')
+		for _, character := range values[index].Data {
+			if character == '"' || character == '\\' {
+				text = append(text, '\\')
+			}
+			text = append(text, character)
+		}
+		text = append(text, '"', ',')
+	}
+	return append(text[:len(text)-1], '}')
+}

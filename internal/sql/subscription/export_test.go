@@ -1,0 +1,12 @@
+package subscription
+
+import (
+	"github.com/jackc/pglogrepl"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+)
+
+func PutPosition(txn kv.Txn, subscription schema.OID, position int64) error {
+	return txn.Put(getProgressKey(subscription), progress{position: pglogrepl.LSN(position)}.encode(), kv.AllColumns)
+}
