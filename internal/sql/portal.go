@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
@@ -43,6 +44,9 @@ func (s *Session) Bind(binding *Binding) error {
 	if err != nil {
 		return err
 	}
+	prefetch.Object(p.statement)
+	prefetch.Object(p.plan)
+	prefetch.Slice(p.parameterTypes)
 	if err := s.checkBinding(p, binding); err != nil {
 		return err
 	}
@@ -144,6 +148,7 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 	if err != nil {
 		return err
 	}
+	p.prepared.prefetchForExecution()
 	// As in PostgreSQL, such a statement commits at once if it is the first of a pipeline.
 	isLast = isLast || s.txn.GetPhase() == sqltxn.Idle && p.prepared.statement.needsOwnTransaction()
 	execution := step{prepared: p.prepared, parameters: p.parameters, formats: p.formats, portal: p,

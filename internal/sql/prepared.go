@@ -203,6 +203,15 @@ func (s *Session) Prepare(name, source string, parameterOIDs []uint32) error {
 	return shiftPosition(err, p.prefix)
 }
 
+// prefetchForExecution loads what an execution of p uses besides its operators, one step behind the objects of Bind.
+func (p *prepared) prefetchForExecution() {
+	if p.plan != nil {
+		p.plan.Prefetch()
+		prefetch.Object(p.statement.statistics)
+		prefetch.Object(p.statement.Node)
+	}
+}
+
 // getReportedText returns the text that other sessions may see.
 func (p *prepared) getReportedText() string {
 	if p.statement != nil && p.statement.mayContainPassword {
@@ -288,7 +297,8 @@ func (s *Session) describePlanned(p *prepared) error {
 
 // checkResultType fails if a schema change has invalidated the description that the client holds.
 func (p *prepared) checkResultType() error {
-	if !p.isDescribed || slices.EqualFunc(p.columns, p.plan.Columns, func(a, b exec.Column) bool {
+	isSameList := len(p.columns) > 0 && len(p.columns) == len(p.plan.Columns) && &p.columns[0] == &p.plan.Columns[0]
+	if !p.isDescribed || isSameList || slices.EqualFunc(p.columns, p.plan.Columns, func(a, b exec.Column) bool {
 		return a.Name == b.Name && a.Type.IsExactly(b.Type)
 	}) {
 		return nil

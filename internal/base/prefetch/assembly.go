@@ -2,10 +2,7 @@
 
 package prefetch
 
-import "unsafe"
-
-//go:noescape
-func prefetchBytes(address unsafe.Pointer, byteCount uintptr)
+func forRead(address, byteCount uintptr)
 
 // ForWrite prefetches byteCount bytes from address on, and takes their cache lines from other processors.
 func ForWrite(address, byteCount uintptr)

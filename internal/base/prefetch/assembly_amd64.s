@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, byteCount uintptr)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func forRead(address, byteCount uintptr)
+TEXT ·forRead(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ byteCount+8(FP), BX
 	ADDQ AX, BX

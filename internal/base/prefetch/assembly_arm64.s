@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, byteCount uintptr)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func forRead(address, byteCount uintptr)
+TEXT ·forRead(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD byteCount+8(FP), R1
 	ADD  R0, R1

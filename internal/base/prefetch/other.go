@@ -2,9 +2,7 @@
 
 package prefetch
 
-import "unsafe"
-
-func prefetchBytes(unsafe.Pointer, uintptr) {}
+func forRead(_, _ uintptr) {}
 
 // ForWrite does nothing on this platform.
 func ForWrite(_, _ uintptr) {}

@@ -10,16 +10,16 @@ import "unsafe"
 // Object prefetches *pointer, unless pointer is nil.
 func Object[T any](pointer *T) {
 	if pointer != nil {
-		prefetchBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+		forRead(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
 	}
 }
 
 // Bytes prefetches byteCount bytes from address on, which may extend beyond its object.
-func Bytes(address unsafe.Pointer, byteCount uintptr) { prefetchBytes(address, byteCount) }
+func Bytes(address unsafe.Pointer, byteCount uintptr) { forRead(uintptr(address), byteCount) }
 
 // Slice prefetches elements.
 func Slice[T any](elements []T) {
 	if len(elements) > 0 {
-		prefetchBytes(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+		forRead(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }

@@ -17,29 +17,37 @@ const (
 // WorkingSet lists the memory that one goroutine touches whenever it runs, such as the state of a connection. Loading
 // all of it at once replaces a chain of dependent cache misses (journal/design/gateway-cpu.md). It keeps no object
 // alive, and an outdated address costs only time. The zero value is empty.
-type WorkingSet struct{ ranges []addressRange }
+type WorkingSet struct {
+	ranges   []addressRange
+	isShared bool
+}
 
 type addressRange struct{ start, end uintptr }
 
-// Prefetch loads the set for writing. s may be nil.
+// Prefetch starts to load the set.
 func (s *WorkingSet) Prefetch() {
-	if s == nil {
-		return
-	}
 	Slice(s.ranges)
 	for _, addresses := range s.ranges {
-		ForWrite(addresses.start, addresses.end-addresses.start)
+		if s.isShared {
+			forRead(addresses.start, addresses.end-addresses.start)
+		} else {
+			ForWrite(addresses.start, addresses.end-addresses.start)
+		}
 	}
 }
 
 // Collect replaces the set with the objects that roots, which are pointers or slices, refer to. It adds, to any depth,
 // those that a field with the tag `prefetch:"follow"` refers to. It reads no other field, so only those must be safe
-// to read. Such fields must form no cycle.
+// to read. Such fields must form no cycle. Prefetch loads the objects for writing.
 func (s *WorkingSet) Collect(roots ...any) {
-	s.ranges = s.ranges[:0]
+	s.ranges, s.isShared = s.ranges[:0], false
 	for _, root := range roots {
 		s.addReferent(reflect.ValueOf(root))
 	}
+	s.mergeRanges()
+}
+
+func (s *WorkingSet) mergeRanges() {
 	slices.SortFunc(s.ranges, func(a, b addressRange) int { return cmp.Compare(a.start, b.start) })
 	merged := s.ranges[:0]
 	for _, next := range s.ranges {
@@ -60,7 +68,7 @@ func (s *WorkingSet) addReferent(reference reflect.Value) {
 			s.addReferent(reference.Elem())
 		}
 	case reference.Kind() == reflect.Slice:
-		s.addRange(reference.UnsafePointer(), min(uintptr(reference.Cap())*reference.Type().Elem().Size(), maxSliceBytes))
+		s.addSlice(reference)
 	default:
 		s.addRange(reference.UnsafePointer(), reference.Type().Elem().Size())
 		for _, index := range listFollowedFields(reference.Type().Elem()) {
@@ -90,6 +98,10 @@ func listFollowedFields(objectType reflect.Type) (indexes [][]int) {
 	}
 	followedFields.Store(objectType, indexes)
 	return indexes
+}
+
+func (s *WorkingSet) addSlice(slice reflect.Value) {
+	s.addRange(slice.UnsafePointer(), min(uintptr(slice.Cap())*slice.Type().Elem().Size(), maxSliceBytes))
 }
 
 func (s *WorkingSet) addRange(address unsafe.Pointer, byteCount uintptr) {

@@ -3,6 +3,7 @@ package prefetch
 import (
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -34,10 +35,34 @@ func TestWorkingSetFollowsOnlyTaggedFields(t *testing.T) {
 		"start of a capacity": {&childBytes[maxSliceBytes-1], true}, "rest of a capacity": {&childBytes[2*maxSliceBytes], false},
 		"untagged field": {root.untagged, false},
 	} {
-		address := reflect.ValueOf(test.pointer).Pointer()
-		isIncluded := slices.ContainsFunc(set.ranges, func(r addressRange) bool { return r.start <= address && address < r.end })
-		if isIncluded != test.isExpected {
+		if isIncluded := set.contains(reflect.ValueOf(test.pointer).Pointer()); isIncluded != test.isExpected {
 			t.Errorf("%s: included is %t, expected %t", name, isIncluded, test.isExpected)
 		}
 	}
+}
+
+func TestGraphStopsAtCyclesLocksAndOtherTypes(t *testing.T) {
+	type member struct {
+		references []any
+		_          isolatedObject
+	}
+	type guarded struct {
+		_    sync.Mutex
+		next *member
+	}
+	type other struct{ next *member }
+	root, leaf, behindLock, behindOther := new(member), new(member), new(member), new(member)
+	root.references = []any{root, &guarded{next: behindLock}, &other{behindOther}, nil, 1, leaf}
+	var set WorkingSet
+	set.CollectGraph(func(structType reflect.Type) bool { return structType != reflect.TypeFor[other]() }, root)
+	set.Prefetch()
+	for object, isExpected := range map[*member]bool{root: true, leaf: true, behindLock: false, behindOther: false} {
+		if isIncluded := set.contains(reflect.ValueOf(object).Pointer() + 2*lineBytes); isIncluded != isExpected {
+			t.Errorf("object %p: included is %t, expected %t", object, isIncluded, isExpected)
+		}
+	}
+}
+
+func (s *WorkingSet) contains(address uintptr) bool {
+	return slices.ContainsFunc(s.ranges, func(r addressRange) bool { return r.start <= address && address < r.end })
 }

@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -98,9 +99,10 @@ func (st *Statement) HasAdvisoryCalls() bool { return st.CallEffects.HasAny(buil
 
 // Cursor is one execution of a Statement.
 type Cursor struct {
-	statement *Statement
-	state     *State
-	root      Iterator
+	workingSet prefetch.WorkingSet
+	statement  *Statement
+	state      *State
+	root       Iterator
 	// outputs are evaluated into row. They are those of statement, unless hasDeferredOutputs is set.
 	outputs            []Expr
 	hasDeferredOutputs bool
@@ -122,6 +124,7 @@ func (st *Statement) Start(c *Context, parameters []types.Value) (*Cursor, error
 	if !ok {
 		cursor = st.newCursor(NewState(c, st.Layout))
 	}
+	cursor.workingSet.Prefetch()
 	if err := cursor.start(c, parameters); err != nil {
 		cursor.Close()
 		return nil, err
@@ -243,6 +246,7 @@ func (c *Cursor) Close() {
 	}
 	c.state.Context = nil
 	if c.state.memoryPeak <= maxPooledBytes {
+		c.maybeCollectWorkingSet()
 		c.statement.cursors.Put(c)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
@@ -46,6 +47,13 @@ type Plan struct {
 	// class and assumptions are set in the specializations of family.
 	class       plan.Class
 	assumptions plan.Assumptions
+}
+
+// Prefetch starts to load what Open reads.
+func (p *Plan) Prefetch() {
+	prefetch.Object(p.Statement)
+	prefetch.Object(p.family)
+	prefetch.Slice(p.tableLocks)
 }
 
 func (p *Plan) isValidFor(key planKey) bool {
