@@ -49,8 +49,8 @@ func (d *statementDeadline) reset(options kv.StatementOptions) {
 
 // expireWaits starts a new sum after a whole timeout without a wait, so that a long statement
 // survives any number of separate failovers.
-func (d *statementDeadline) expireWaits(now time.Time) {
-	if d.used.Total > 0 && now.Sub(d.used.UpdatedAt) > d.timeout {
+func (d *statementDeadline) expireWaits() {
+	if d.used.Total > 0 && time.Since(d.used.UpdatedAt) > d.timeout {
 		d.used.Total, d.used.StallWaits = 0, 0
 	}
 }
@@ -219,9 +219,8 @@ func (s *Session) WaitForClock(parent context.Context) error {
 	if clock.Check() == nil {
 		return nil
 	}
-	now := time.Now()
-	s.deadline.expireWaits(now)
-	ctx, endWait := s.BeginWait(parent, now.Add(s.deadline.getRemaining()))
+	s.deadline.expireWaits()
+	ctx, endWait := s.BeginWait(parent, time.Now().Add(s.deadline.getRemaining()))
 	err := clock.WaitUntilServing(ctx)
 	endWait()
 	if err == nil || parent.Err() != nil {

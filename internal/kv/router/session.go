@@ -113,12 +113,18 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 	}
 	var initialWait time.Duration
 	for attempt := 0; ; attempt++ {
-		startedAt := time.Now()
-		s.deadline.expireWaits(startedAt)
+		s.deadline.expireWaits()
 		if attempt == 0 {
 			initialWait, s.deadline.deferredWait = s.deadline.used.Total, 0
 		}
 		s.StartCalls(calls)
+		if attempt == 0 && s.areServedInline(calls) {
+			s.deadline.throttledSince = time.Time{}
+			s.transaction.SetPartitioned(false)
+			s.endLockRequest()
+			return nil
+		}
+		startedAt := time.Now()
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
 		}
@@ -164,6 +170,16 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 		}
 	}
+}
+
+// areServedInline reports whether this node has served all calls at once, which leaves no wait to account for.
+func (s *Session) areServedInline(calls []*Call) bool {
+	for _, c := range calls {
+		if c.node != s.router.Node || c.isPending() || c.Response.Status != protocol.OK || c.Response.LockWait+c.Response.LagWait > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // BackOff paces a caller that must build new calls after a refusal from home. It fails with 58R01 at
