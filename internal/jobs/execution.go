@@ -149,6 +149,11 @@ func (e *Execution) MakeIrreversible(ctx context.Context, txn kv.Txn) error {
 	return putActiveRecord(txn, record, messageColumn.Set())
 }
 
+// RecordWarning shows warning, which quotes no row, as the last error of a job that continues.
+func (e *Execution) RecordWarning(ctx context.Context, warning error) {
+	e.saveError(ctx, warning, true, 0)
+}
+
 // recordError saves cause in the record, unless that has the cause of a rollback.
 // Unless isTransient is set or the job cannot be rolled back, it also begins
 // the rollback. It reports whether the operation that has failed should be repeated.
@@ -160,6 +165,10 @@ func (e *Execution) recordError(ctx context.Context, cause error, isTransient bo
 		}
 		cause, errorNode = redactError(cause), e.registry.node
 	}
+	return e.saveError(ctx, cause, isTransient, errorNode)
+}
+
+func (e *Execution) saveError(ctx context.Context, cause error, isTransient bool, errorNode kv.NodeID) (isRetried bool) {
 	err := e.registry.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		record, err := e.lockRecord(ctx, txn)
 		if err != nil {

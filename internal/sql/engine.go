@@ -30,6 +30,7 @@ import (
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/expiry"
 	"regionsql/internal/sql/forward"
 	"regionsql/internal/sql/logical"
 	"regionsql/internal/sql/notify"
@@ -143,6 +144,7 @@ func NewEngine(config Config) *Engine {
 		Feeds: config.Feeds, Version: config.Version, Cluster: config.ClusterID,
 	}
 	e.backups.RegisterJobs()
+	expiry.RegisterJobs(config.Jobs, &e.node)
 	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Feeds != nil {
 		e.enableLogicalReplication()

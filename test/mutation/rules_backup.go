@@ -1,6 +1,6 @@
 package main
 
-// backupMutations remove the rules of backups to a location, and of archives.
+// backupMutations remove the rules of backups to a location, of archives and of row expiry.
 var backupMutations = []mutation{
 	{"sql/backup", "TestPausedBackupKeepsItsSnapshotUnlessAllReplicasRestart", "jobs/coordinator.go", "r.renewPins(records)", ""},
 	{"sql/backup", "TestBackupAndRestoreResumeAcrossKillsAndMoves", "jobs/spans.go", "p.outputs, p.savedOutputCount = outputs, len(outputs)", "_ = outputs"},
@@ -9,4 +9,5 @@ var backupMutations = []mutation{
 	{"sql/backup", "TestReplacedWorkerOverwritesNoLaterChange", "sql/backup/replay.go", "workerID != r.workerID", "workerID == 0"},
 	{"sql/backup", "TestArchiveExpiresOldFilesAndHasNoSecret", "sql/backup/change_file.go", ">= kv.FirstUserKeyspace", ">= kv.TopologyKeyspace"},
 	{"sql/backup", "TestUnreachableStoreDelaysNoCommitAndItsGapIsNeverRestoredOver", "sql/backup/change_file.go", "file.after <= position && ", ""},
+	{"sql/expiry", "TestRowThatIsRenewedOrLockedAfterTheScanIsKept", "sql/dml/key_deletion.go", "i.matches(row)", "row != nil"},
 }

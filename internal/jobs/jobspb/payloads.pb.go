@@ -1636,6 +1636,77 @@ func (x *ArchivePoint) GetIsBaseLoaded() bool {
 	return false
 }
 
+// RowExpiry is the payload of the expiry of one table's rows in one home.
+type RowExpiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Home  uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	// next_scan_time is in Unix microseconds.
+	NextScanTime int64 `protobuf:"varint,3,opt,name=next_scan_time,json=nextScanTime,proto3" json:"next_scan_time,omitempty"`
+	// owner is that of the table and of the job. Another job follows a change.
+	Owner         uint32 `protobuf:"varint,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowExpiry) Reset() {
+	*x = RowExpiry{}
+	mi := &file_payloads_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowExpiry) ProtoMessage() {}
+
+func (x *RowExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_payloads_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowExpiry.ProtoReflect.Descriptor instead.
+func (*RowExpiry) Descriptor() ([]byte, []int) {
+	return file_payloads_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RowExpiry) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *RowExpiry) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *RowExpiry) GetNextScanTime() int64 {
+	if x != nil {
+		return x.NextScanTime
+	}
+	return 0
+}
+
+func (x *RowExpiry) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
 var File_payloads_proto protoreflect.FileDescriptor
 
 const file_payloads_proto_rawDesc = "" +
@@ -1788,7 +1859,12 @@ const file_payloads_proto_rawDesc = "" +
 	"\aperiods\x18\x03 \x03(\v2\x1c.regionsql.jobs.StreamPeriodR\aperiods\x12\x1f\n" +
 	"\vprogress_id\x18\x04 \x01(\rR\n" +
 	"progressId\x12$\n" +
-	"\x0eis_base_loaded\x18\x05 \x01(\bR\fisBaseLoadedB Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
+	"\x0eis_base_loaded\x18\x05 \x01(\bR\fisBaseLoaded\"q\n" +
+	"\tRowExpiry\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12$\n" +
+	"\x0enext_scan_time\x18\x03 \x01(\x03R\fnextScanTime\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\rR\x05ownerB Z\x1eregionsql/internal/jobs/jobspbb\x06proto3"
 
 var (
 	file_payloads_proto_rawDescOnce sync.Once
@@ -1803,7 +1879,7 @@ func file_payloads_proto_rawDescGZIP() []byte {
 }
 
 var file_payloads_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_payloads_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_payloads_proto_goTypes = []any{
 	(BackupRequest_Action)(0), // 0: regionsql.jobs.BackupRequest.Action
 	(*SchemaChange)(nil),      // 1: regionsql.jobs.SchemaChange
@@ -1826,23 +1902,24 @@ var file_payloads_proto_goTypes = []any{
 	(*StreamPeriod)(nil),      // 18: regionsql.jobs.StreamPeriod
 	(*ArchiveCall)(nil),       // 19: regionsql.jobs.ArchiveCall
 	(*ArchivePoint)(nil),      // 20: regionsql.jobs.ArchivePoint
-	nil,                       // 21: regionsql.jobs.Session.SettingsEntry
-	nil,                       // 22: regionsql.jobs.Session.ConnectionSettingsEntry
-	nil,                       // 23: regionsql.jobs.Location.RegionUrlsEntry
-	nil,                       // 24: regionsql.jobs.Restore.StorageIdsEntry
-	nil,                       // 25: regionsql.jobs.Restore.KeyspacesEntry
+	(*RowExpiry)(nil),         // 21: regionsql.jobs.RowExpiry
+	nil,                       // 22: regionsql.jobs.Session.SettingsEntry
+	nil,                       // 23: regionsql.jobs.Session.ConnectionSettingsEntry
+	nil,                       // 24: regionsql.jobs.Location.RegionUrlsEntry
+	nil,                       // 25: regionsql.jobs.Restore.StorageIdsEntry
+	nil,                       // 26: regionsql.jobs.Restore.KeyspacesEntry
 }
 var file_payloads_proto_depIdxs = []int32{
 	2,  // 0: regionsql.jobs.SchemaChange.session:type_name -> regionsql.jobs.Session
 	3,  // 1: regionsql.jobs.SchemaChange.choices:type_name -> regionsql.jobs.Choice
-	21, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
-	22, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
-	23, // 4: regionsql.jobs.Location.region_urls:type_name -> regionsql.jobs.Location.RegionUrlsEntry
+	22, // 2: regionsql.jobs.Session.settings:type_name -> regionsql.jobs.Session.SettingsEntry
+	23, // 3: regionsql.jobs.Session.connection_settings:type_name -> regionsql.jobs.Session.ConnectionSettingsEntry
+	24, // 4: regionsql.jobs.Location.region_urls:type_name -> regionsql.jobs.Location.RegionUrlsEntry
 	7,  // 5: regionsql.jobs.Backup.location:type_name -> regionsql.jobs.Location
 	7,  // 6: regionsql.jobs.Restore.location:type_name -> regionsql.jobs.Location
 	9,  // 7: regionsql.jobs.Restore.selection:type_name -> regionsql.jobs.Selection
-	24, // 8: regionsql.jobs.Restore.storage_ids:type_name -> regionsql.jobs.Restore.StorageIdsEntry
-	25, // 9: regionsql.jobs.Restore.keyspaces:type_name -> regionsql.jobs.Restore.KeyspacesEntry
+	25, // 8: regionsql.jobs.Restore.storage_ids:type_name -> regionsql.jobs.Restore.StorageIdsEntry
+	26, // 9: regionsql.jobs.Restore.keyspaces:type_name -> regionsql.jobs.Restore.KeyspacesEntry
 	20, // 10: regionsql.jobs.Restore.point:type_name -> regionsql.jobs.ArchivePoint
 	0,  // 11: regionsql.jobs.BackupRequest.action:type_name -> regionsql.jobs.BackupRequest.Action
 	7,  // 12: regionsql.jobs.BackupRequest.location:type_name -> regionsql.jobs.Location
@@ -1883,7 +1960,7 @@ func file_payloads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_payloads_proto_rawDesc), len(file_payloads_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -126,6 +126,10 @@ func (s *selection) detachRelation(relation *schema.Table) {
 	if len(s.Selection.Tables) > 0 && len(relation.Publications) > 0 {
 		relation.Publications, s.warnings = nil, append(s.warnings, fmt.Sprintf("Not restored: the membership of %s in publications.", name))
 	}
+	if s.Selection.Into != "" && slices.ContainsFunc(relation.Parameters, schema.IsExpiryParameter) {
+		relation.Parameters = slices.DeleteFunc(relation.Parameters, schema.IsExpiryParameter)
+		s.warnings = append(s.warnings, fmt.Sprintf("Not restored: the ttl of %s, so that the copy keeps its rows.", name))
+	}
 	if sequence := relation.Sequence; sequence != nil && s.added[sequence.OwnerTable] == nil {
 		sequence.OwnerTable, sequence.OwnerColumn = 0, 0
 	}

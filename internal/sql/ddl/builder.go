@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -60,6 +61,7 @@ func (b *tableBuilder) finish() {
 		return cmp.Compare(first.Name, second.Name)
 	})
 	setDefaultDependencies(b.table)
+	pgerror.Must(b.table.FindExpiry())
 	b.applyRegionFrom()
 	b.checkRegionOfChildren()
 	b.addCrossRegionNotices()

@@ -30,6 +30,9 @@ var localityParameters = map[string][]schema.LocalityKind{
 	"colocate_with": {schema.Regional, schema.RegionalByRow},
 	"durability":    {schema.Regional, schema.RegionalByRow},
 	"read_lease":    {schema.Global},
+
+	schema.TTLColumnParameter: {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLParameter:       {schema.Global, schema.Regional, schema.RegionalByRow},
 }
 
 // isPostgresParameter reports whether name tunes PostgreSQL's storage. Such a parameter has no effect.

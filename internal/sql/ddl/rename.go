@@ -120,7 +120,8 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 	updateDescriptor(s, relation, func(t *schema.Table) {
 		t.GetColumn(id).Name = newName
 		for i, parameter := range t.Parameters {
-			if parameter.Name == "region_column" && t.Locality.RegionColumn == id {
+			if parameter.Name == "region_column" && t.Locality.RegionColumn == id ||
+				parameter.Name == schema.TTLColumnParameter && parameter.Value == oldName {
 				t.Parameters[i].Value = newName
 			}
 			if parameter.Name == "region_from" {

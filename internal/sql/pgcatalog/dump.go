@@ -27,7 +27,7 @@ const (
 var (
 	localityParameters = []string{
 		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
-		"durability",
+		"durability", schema.TTLColumnParameter, schema.TTLParameter,
 	}
 	// gatewayRegionCall also matches quoted tokens, so that it never starts inside one.
 	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern +

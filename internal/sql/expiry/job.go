@@ -1,0 +1,116 @@
+// Package expiry deletes the rows that have outlived the ttl of their table.
+//
+// Each home of such a table has one job, so an unavailable region delays no other. The job scans its rows again and again.
+// The expired rows of a batch are deleted by one DELETE of the table's owner, which tests them again under their locks.
+package expiry
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+const (
+	kind = "row expiry"
+	// The pause after a scan is pauseFactor times its duration, within these bounds.
+	pauseFactor = 9
+	minPause    = 15 * time.Second
+	maxPause    = time.Hour
+	// schemaPollInterval bounds how long a pausing job outlasts its table's ttl.
+	schemaPollInterval = 5 * time.Second
+)
+
+type service struct {
+	node     *executor.Node
+	registry *jobs.Registry
+}
+
+// RegisterJobs lets this node coordinate the jobs, and work for them.
+func RegisterJobs(registry *jobs.Registry, node *executor.Node) {
+	s := service{node, registry}
+	registry.Register(jobs.Kind{Name: kind, Discover: s.discoverJobs, Run: s.runScan, ProcessBatch: s.deleteExpiredRows})
+}
+
+// findExpiry returns nil unless relation, which may be nil, has a ttl.
+func findExpiry(relation *schema.Table) *schema.Expiry {
+	if relation == nil {
+		return nil
+	}
+	expiry, _ := relation.FindExpiry() // A schema change commits only valid parameters.
+	return expiry
+}
+
+func (s service) getPrimaryIndex(catalog *schema.Catalog, relation *schema.Table) *table.Index {
+	return table.NewLayout(relation, catalog.GetRegions(s.node.InitialRegions)).Primary()
+}
+
+func (s service) discoverJobs(ctx context.Context) error {
+	return s.registry.EnsureJobs(ctx, func(txn kv.Txn) (definitions []jobs.Definition, err error) {
+		catalog, err := s.node.Catalogs.GetCatalog(ctx, txn)
+		if err != nil {
+			return nil, err
+		}
+		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(relation) != nil }) {
+			for _, home := range s.getPrimaryIndex(catalog, relation).Layout.Homes {
+				description := catalog.GetFullName(relation)
+				if home != kv.GlobalHome {
+					description += " in " + s.node.Store.GetRegionName(home)
+				}
+				definitions = append(definitions, jobs.Definition{
+					ID: jobs.DeriveID(kind, relation.OID, home, relation.Owner), Kind: kind, Description: description, Owner: relation.Owner,
+					Payload: &jobspb.RowExpiry{Table: relation.OID, Home: uint32(home), Owner: relation.Owner}, IsIrreversible: true, RedactsErrors: true,
+				})
+			}
+		}
+		return definitions, nil
+	})
+}
+
+// listSpans returns none once the job has nothing more to do.
+func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kv.Span {
+	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
+	relation := catalog.GetTable(payload.Table)
+	if findExpiry(relation) == nil || relation.Owner != payload.Owner {
+		return nil
+	}
+	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kv.Span) bool {
+		return kv.GetPartition(span.Start).Home != kv.RegionID(payload.Home)
+	})
+}
+
+func (s service) runScan(ctx context.Context, job *jobs.Execution) error {
+	payload := new(jobspb.RowExpiry)
+	pgerror.Raise(job.DecodePayload(payload))
+	var spans []kv.Span
+	for isDue := false; !isDue; {
+		pgerror.Raise(job.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+			if spans = s.listSpans(ctx, txn, payload); len(spans) == 0 {
+				return job.Finish(ctx, txn)
+			}
+			return nil
+		}))
+		if len(spans) == 0 {
+			return nil
+		}
+		pause := time.Until(time.UnixMicro(payload.NextScanTime))
+		isDue = pause <= 0
+		pgerror.Raise(ctxtime.Sleep(ctx, min(pause, schemaPollInterval)))
+	}
+	startTime := time.Now()
+	keptCounts := pgerror.Must(job.ProcessSpans(ctx, jobs.Pass{Spans: spans, IsReadOnly: true}))
+	for _, code := range slices.Sorted(maps.Keys(keptCounts)) {
+		job.RecordWarning(ctx, pgerror.New(code, "%d expired rows were kept, because their DELETE fails", keptCounts[code]))
+	}
+	payload.NextScanTime = time.Now().Add(min(max(pauseFactor*time.Since(startTime), minPause), maxPause)).UnixMicro()
+	return job.Restart(ctx, payload)
+}
