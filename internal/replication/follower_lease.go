@@ -86,7 +86,13 @@ func (m *member) updateLeaseRequest() (isRequested bool) {
 	if m.group.followerReadCount.Swap(0) >= minLeaseReadCount {
 		m.lease.requestedUntil = m.manager.now + activityRetentionDuration
 	}
-	return m.manager.now < m.lease.requestedUntil
+	return m.manager.now < m.lease.requestedUntil && !m.manager.isDraining
+}
+
+// isLeaseValid reports whether the leader may still wait for this member's acknowledgements.
+func (m *member) isLeaseValid() bool {
+	clock := m.manager.config.Clock
+	return m.lease.through != 0 && clock.Now().Sub(m.lease.through) < protocol.GetCommitWait(clock.MaxOffset())
 }
 
 // handleLeaseGrant accepts a grant only if the log matches the leader's through the granted index.

@@ -107,6 +107,18 @@ func TestLeaderSyncsOncePerTickWhileAQuorumHoldsLeases(t *testing.T) {
 	})
 }
 
+func TestDrainedHolderStopsWithoutStallingWrites(t *testing.T) {
+	runLeaseCluster(t, maxClockOffset, func(t *testing.T, c *cluster, _ *leaseReader) {
+		if err := c.nodes[3].manager.Drain(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.isolate(3)
+		if stalls := c.measureWrites(time.Second); len(stalls) > 0 {
+			t.Errorf("got the stalls %v, expected none", stalls)
+		}
+	})
+}
+
 func TestS26SlowFollowerLosesItsLease(t *testing.T) {
 	faults := map[string]func(*cluster){
 		"disk": func(c *cluster) { c.nodes[3].syncDelay.Store(int64(60 * time.Millisecond)) },

@@ -83,7 +83,8 @@ func (g *Group) getStatus() GroupStatus {
 }
 
 // Drain transfers the leadership of every group that has another voter, and makes this node decline
-// transfers from now on. It returns once no such group is led here.
+// transfers and follower leases from now on. It returns once no such group is led here, and no leader would wait for
+// a lease of this node.
 func (m *Manager) Drain(ctx context.Context) error {
 	m.lock()
 	m.isDraining = true
@@ -94,10 +95,28 @@ func (m *Manager) Drain(ctx context.Context) error {
 			return s.Role == RoleLeader && len(s.Voters) > 1
 		})
 		if index < 0 {
+			m.awaitFollowerLeases(ctx)
 			return nil
 		}
 		if ctxtime.Sleep(ctx, tickInterval) != nil {
 			return fmt.Errorf("transfer the leadership of group %d: %w", statuses[index].Group, ctx.Err())
 		}
 	}
+}
+
+// awaitFollowerLeases returns once this node's follower leases have expired, or ctx has ended.
+func (m *Manager) awaitFollowerLeases(ctx context.Context) {
+	for m.holdsFollowerLease() && ctxtime.Sleep(ctx, tickInterval) == nil {
+	}
+}
+
+func (m *Manager) holdsFollowerLease() bool {
+	m.lock()
+	defer m.mu.Unlock()
+	for _, g := range m.groups {
+		if g.member != nil && g.member.isLeaseValid() {
+			return true
+		}
+	}
+	return false
 }
