@@ -157,7 +157,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 			return nil
 		}
-		if err := s.waitBeforeRetry(ctx, failed.Home, attempt); err != nil {
+		if err := s.waitBeforeNextAttempt(ctx, failed, attempt); err != nil {
 			return err
 		}
 		for _, c := range calls {

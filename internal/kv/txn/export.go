@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // RequireExport implements kv.Txn.
@@ -33,11 +34,13 @@ func (g *Gateway) isExported(id kv.GroupID) bool {
 // awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. It first
 // aborts the attempts and releases the locks, which would stall other regions. A prepare takes them again (S7).
 func (t *transaction) awaitCurrentFrontier(ctx context.Context, region kv.RegionID) error {
-	for isFirst := true; t.gateway.host.IsFrontierStalled(region); isFirst = false {
+	host := t.gateway.host
+	for isFirst := true; host.IsFrontierStalled(region); isFirst = false {
 		if isFirst {
 			t.sendNotice(t.attempts.Abort())
 		}
-		if err := t.calls.BackOff(ctx, region); err != nil {
+		isStalled := func() bool { return host.IsFrontierStalled(region) }
+		if err := t.calls.AwaitOutage(ctx, router.OutageKey{Home: region}, isStalled); err != nil {
 			return addStallDetail(err)
 		}
 	}
