@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -56,6 +57,13 @@ func (n *instance) joinAndServe() error {
 	n.startTask(func() error {
 		n.consumeStopRecord(l)
 		return nil
+	})
+	n.startInfallibleTask(func(ctx context.Context) {
+		var peers []kv.NodeID
+		for _, peer := range listNearPeers(self.registry.Get(), self.node) {
+			peers = append(peers, peer.ID)
+		}
+		l.sqlEngine.ReserveSequencesOf(ctx, peers)
 	})
 	n.startInfallibleTask(l.placement.Run)
 	n.startInfallibleTask(l.health.Run)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/transport"
 )
 
@@ -34,4 +36,20 @@ func (e *Engine) enableSequenceTransfers() {
 	e.config.Transport.Handle(protocol.MethodTransferSequenceValue, func(request transport.Request) {
 		request.Reply(e.node.Sequences.ServeTransfer(request.Payload))
 	})
+	e.config.Transport.Handle(protocol.MethodListSequenceDemand, func(request transport.Request) {
+		codec.EncodeTemporarily(e.node.Sequences.ListDemand(), request.Reply)
+	})
+}
+
+// ReserveSequencesOf starts to reserve values of the sequences that peers use. After a failure the first nextval does that.
+func (e *Engine) ReserveSequencesOf(ctx context.Context, peers []kv.NodeID) {
+	var demands []table.SequenceDemand
+	for _, reply := range e.callPeers(ctx, peers, protocol.MethodListSequenceDemand, nil, sequenceTransferTimeout) {
+		if demand := new(table.SequenceDemand); codec.Decode(reply, demand) == nil {
+			demands = append(demands, *demand)
+		}
+	}
+	if err := e.node.Sequences.ReserveForDemand(ctx, demands); err != nil {
+		e.config.Logger.Debug("no sequence values were reserved in advance", "error", err)
+	}
 }

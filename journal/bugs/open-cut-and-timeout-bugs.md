@@ -10,7 +10,7 @@ none of the options in the table was built, and it does not show that no fix exi
 | `transfer-refuses-commits` | From a distant region, a transfer and a second attempt take longer than 500 ms. A grace period [broke the timeout's promise](../design/global-failover.md). | An old leader that passes commits to its successor; the transfer can still outlast a short timeout. |
 | `repeated-small-clock-steps` | Each step needs 500 ms of confirmation (S2), and looks like a suspension, after which leases may have ended. | Another proof that the machine was not suspended. |
 | `minority-stops-local-commits` | A minority cannot tell a dead majority from one that changes the schema or recovers the minority's groups (S8, S13, S20). | Schema changes, global writes and recoveries that wait for every region, which breaks the rest of promise 5. |
-| `first-nextval-waits-for-wan` | Values are unique only because a global commit reserves them. | A reservation for every node and sequence in advance, which exhausts small sequences and changes the first values. |
+| `first-nextval-waits-for-wan` | Values are unique only because a global commit reserves them. | A reservation for every node and sequence in advance, which exhausts small sequences and changes the first values. A starting node now reserves ahead for the sequences that nearby nodes have used in the last minute. |
 
 ## Attempts that failed
 

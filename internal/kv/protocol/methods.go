@@ -127,6 +127,8 @@ const (
 	MethodFindSnapshot
 	// MethodListSubscriptionWorkers returns the progress of the subscriptions that the node applies.
 	MethodListSubscriptionWorkers
+	// MethodListSequenceDemand returns the sequences that the node has recently drawn from.
+	MethodListSequenceDemand
 	sqlMethodLimit
 )
 

@@ -143,6 +143,9 @@ type sequenceCache struct {
 	lastFetched time.Time
 	fetch       *blockFetch
 	lastDraw    Draw
+	// relation and lastDrawnAt are those of lastDraw.
+	relation    schema.OID
+	lastDrawnAt time.Time
 }
 
 // blockFetch is a reservation or a confirmation in progress. Its results are valid once done is closed.
@@ -372,6 +375,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64, required
 		s.startFetchLocked(relation, cache, generation)
 	}
 	cache.lastDraw = Draw{value, current.run, key, current.generation}
+	cache.relation, cache.lastDrawnAt = relation.OID, time.Now()
 	return cache.lastDraw, nil
 }
 
