@@ -13,6 +13,7 @@
 | [Reads below prepares](reads-below-prepares.md) | When a query need not wait for a commit, with a proof |
 | [Fresh reads at followers](follower-reads.md) | Reads that stay in their zone and wait for no commit, with a proof |
 | [The outcome of a forwarded write](forward-receipts.md) | Receipts in the log instead of `40003` |
+| [Queries that skip a hold while the global log is stalled](skipped-holds.md) | A model, two faults of the first design, and why it is not built |
 | [Fewer calls between gateway and leader](assumed-absence.md) | Inserts that skip their lock request |
 | [Bulk transactions and repricing](bulk-transactions.md) | Changing 2 million rows atomically |
 | [Price changes beside checkouts and reads](price-changes.md) | Starved checkouts, and many small global transactions |
