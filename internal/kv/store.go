@@ -57,6 +57,9 @@ type Store interface {
 	Forward(
 		ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte,
 	) ([]byte, error)
+	// RouteSpan returns the group that holds the first keys of span, and the key at which another takes over, or nil.
+	// It is only a hint.
+	RouteSpan(span Span) (group GroupID, boundary []byte)
 	// SetForwardHandler installs the receiver of Forward. Each request gets its own goroutine.
 	SetForwardHandler(handler ForwardHandler)
 }

@@ -123,3 +123,4 @@
 | [Notifications between nodes](notifications.md) | Outboxes in memory; disconnection after a possible loss |
 | [GIN indexes](inverted-indexes.md) | Hashed tokens; intersection without statistics |
 | [Change feeds and subscriptions](change-feeds.md) | One path from the flush; timestamps as LSNs; applying through SQL |
+| [Reports that run at their rows](distributed-reports.md) | Partial aggregates through statement forwarding; when to distribute |

@@ -110,6 +110,11 @@ func (s *Store) Forward(
 	return response, nil
 }
 
+// RouteSpan implements kv.Store. Each home is one group.
+func (s *Store) RouteSpan(span kv.Span) (kv.GroupID, []byte) {
+	return kv.GroupID(kv.GetPartition(span.Start).Home), nil
+}
+
 // SetForwardHandler implements kv.Store. A lock forwards its statement only to a region with a handler.
 func (s *Store) SetForwardHandler(handler kv.ForwardHandler) {
 	s.mutex.Lock()

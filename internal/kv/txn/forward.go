@@ -105,6 +105,11 @@ func (g *Gateway) Forward(
 	return c.Response.Rows[0], nil
 }
 
+// RouteSpan implements kv.Store.
+func (g *Gateway) RouteSpan(span kv.Span) (kv.GroupID, []byte) {
+	return g.router.RouteSpan(span, false)
+}
+
 // recoverForwardResponse implements router.CallOptions.RecoverResponse with the request's receipt (S28).
 func (g *Gateway) recoverForwardResponse(ctx context.Context, unanswered *call) *protocol.Response {
 	request := unanswered.Request.(*protocol.ForwardRequest)

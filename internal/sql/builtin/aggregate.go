@@ -96,7 +96,7 @@ func defineSums() {
 	}
 	for _, t := range []types.Type{types.Float4, types.Float8} {
 		sum := &fold{combine: func(_ *Context, a, b Value) (Value, error) { return addFloats(t, a.Float(), b.Float()) }}
-		// Float addition is not associative, so the wrapper hides Merge.
+		// Float addition is not associative, so the wrapper hides Merge and AddState.
 		newSum := func() Accumulator { return struct{ Accumulator }{sum.newAccumulator()} }
 		Declare("sum("+t.Name()+") "+t.Name(), Function{NewAccumulator: newSum})
 	}
@@ -127,6 +127,13 @@ func (a *countAccumulator) Merge(_ *Context, other Accumulator) error {
 	return nil
 }
 
+func (a *countAccumulator) GetState() (Value, int64) { return types.Null, a.count }
+
+func (a *countAccumulator) AddState(_ *Context, _ Value, count int64) error {
+	a.count += count
+	return nil
+}
+
 func (a *countAccumulator) Result(*Context) (Value, error) { return types.NewInt(a.count), nil }
 
 // fold is an aggregate whose state starts as the first value. finish is optional.
@@ -149,21 +156,21 @@ func defineFold(signature string, combine BinaryFunc, finish func(state Value, c
 func (f *fold) newAccumulator() Accumulator { return &foldAccumulator{fold: f} }
 
 func (a *foldAccumulator) Add(c *Context, arguments []Value) error {
-	return a.addState(c, arguments[0], 1)
+	return a.AddState(c, arguments[0], 1)
 }
 
 func (a *foldAccumulator) Merge(c *Context, other Accumulator) error {
-	if partial := other.(*foldAccumulator); partial.count > 0 {
-		return a.addState(c, partial.state, partial.count)
-	}
-	return nil
+	partial := other.(*foldAccumulator)
+	return a.AddState(c, partial.state, partial.count)
 }
 
-func (a *foldAccumulator) addState(c *Context, state Value, count int64) (err error) {
+func (a *foldAccumulator) GetState() (Value, int64) { return a.state, a.count }
+
+func (a *foldAccumulator) AddState(c *Context, state Value, count int64) (err error) {
 	a.count += count
 	if a.count == count {
 		a.state = state
-	} else {
+	} else if count > 0 {
 		a.state, err = a.combine(c, a.state, state)
 	}
 	return err

@@ -110,6 +110,14 @@ type MergingAccumulator interface {
 	Merge(c *Context, other Accumulator) error
 }
 
+// PartialAccumulator is an Accumulator whose state another node can compute.
+type PartialAccumulator interface {
+	Accumulator
+	// GetState returns what AddState needs to add the rows so far to another accumulator of the function.
+	GetState() (state types.Value, rowCount int64)
+	AddState(c *Context, state types.Value, rowCount int64) error
+}
+
 // Generator writes the next row of a set into row, which has one slot per column. It returns false
 // after the last row.
 type Generator func(row []types.Value) (bool, error)

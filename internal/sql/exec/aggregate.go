@@ -137,7 +137,7 @@ func (it *aggregateIterator) Open() (err error) {
 		_, err = it.findOrAddGroup()
 	}
 	if err == nil {
-		err = forEachRow(it.input, it.addRow)
+		err = it.addInputRows()
 	}
 	if err == nil && it.overflow != nil {
 		it.hasIncompleteGroups = it.hasGrowingGroups

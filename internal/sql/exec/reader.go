@@ -203,6 +203,9 @@ func (r *indexReader) fetchNextPages(start, end int) error {
 	if r.read.Lock == kv.NoLock {
 		r.rowGoal = min(r.rowGoal, maxRequestRows) * batchGrowth
 	}
+	if r.s.getReport(r.read).stopScan(r) {
+		return nil
+	}
 	return r.fetch([]int{start, end})
 }
 

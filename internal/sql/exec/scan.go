@@ -147,6 +147,11 @@ func (it *scanIterator) Open() error {
 		return err
 	}
 	it.reset(rowGoal)
+	if report := it.s.getReport(it.read); report != nil && report.assignedSpans != nil {
+		it.assignSpans(report.assignedSpans)
+		it.groupCount = 1
+		return nil
+	}
 	it.groupCount, err = it.addGroups()
 	return err
 }

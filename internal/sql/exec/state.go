@@ -101,6 +101,8 @@ type State struct {
 	// rowCounts is not nil under EXPLAIN ANALYZE.
 	rowCounts map[Node]*int64
 	stepRuns  []stepRun
+	// report is set while the aggregate of a report reads its input.
+	report *reportRun
 	// isIncremental is set if the execution takes locks and may be suspended (incremental.go). fetchCount, if
 	// positive, is the number of rows that the client still waits for.
 	isIncremental bool

@@ -85,8 +85,10 @@ type Statement struct {
 	buffersResult bool
 	resultSlots   SlotSet
 
-	readAhead readAheadAnalysis
-	cursors   sync.Pool
+	readAhead      readAheadAnalysis
+	reportOnce     sync.Once
+	reportTemplate *reportRun
+	cursors        sync.Pool
 }
 
 // HasLastingCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.

@@ -35,6 +35,8 @@ type request struct {
 	timeout time.Duration
 	// interruptedWait is that of the previous response.
 	interruptedWait kv.InterruptedWait
+	// part is nil for a whole statement.
+	part *reportPart
 }
 
 // getDeadline returns when the statement must end, unless its commit has been sent by then.
@@ -69,6 +71,10 @@ func (r *request) Code(c *codec.Codec) {
 	codec.Int(c, &r.sentAtMicros)
 	codec.Int(c, &r.timeout)
 	codeInterruptedWait(c, &r.interruptedWait)
+	hasPart := r.part != nil
+	if codec.Bool(c, &hasPart); hasPart {
+		codec.Pointer(c, &r.part)
+	}
 }
 
 func codeInterruptedWait(c *codec.Codec, wait *kv.InterruptedWait) {

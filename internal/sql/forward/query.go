@@ -43,15 +43,16 @@ type Output interface {
 // execution waits meanwhile, and continues if that region declines.
 type watchedQuery struct {
 	sender *Sender
-	// plan is nil unless the query may still be forwarded.
 	plan   *executor.Plan
 	values []types.Value
 	output Output
+	// staysAtGateway is set once the query may no longer be forwarded whole.
+	staysAtGateway bool
 }
 
 // WatchQuery returns the observer for such a query, which ends it with an *AnsweredError once it has forwarded it.
 func (s *Sender) WatchQuery(plan *executor.Plan, values []types.Value, output Output) exec.RemoteReadObserver {
-	s.query = watchedQuery{s, plan, values, output}
+	s.query = watchedQuery{sender: s, plan: plan, values: values, output: output}
 	return &s.query
 }
 
@@ -62,10 +63,10 @@ func isWorthForwarding(stats kv.Stats, key []byte) bool {
 
 func (q *watchedQuery) ObserveRemoteRead(key []byte) error {
 	s, plan := q.sender, q.plan
-	if plan == nil || !isWorthForwarding(s.executor.Context.Txn.Stats(), key) {
+	if q.staysAtGateway || !isWorthForwarding(s.executor.Context.Txn.Stats(), key) {
 		return nil
 	}
-	if q.plan = nil; !q.output.CanRetractRows() {
+	if q.staysAtGateway = true; !q.output.CanRetractRows() {
 		return nil
 	}
 	target := &kv.ForwardError{Key: bytes.Clone(key), IsQuery: true}

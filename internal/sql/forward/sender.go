@@ -80,18 +80,25 @@ func (s *Sender) SendWrite(plan *executor.Plan, values []types.Value, target *kv
 	}
 }
 
-func (s *Sender) sendRequest(plan *executor.Plan, values []types.Value, target *kv.ForwardError) ([]byte, error) {
+// newRequest leaves room for the encoded request in the capacity of its values.
+func (s *Sender) newRequest(plan *executor.Plan, values []types.Value) request {
 	x, t, source := s.executor, s.executor.Txn, plan.Source.Source
 	request := request{
 		text: types.NewString(source).Bytes(), declaredTypes: plan.DeclaredTypes, schemaVersion: t.Schema.Catalog.Version,
 		database: t.Schema.Resolver.Database, settings: x.Settings.Encode(), gatewayRegion: x.Context.LocalRegion,
-		pid: t.ProcessID, draws: t.Sequences.ListDraws(), escrow: target.EncodedEscrow, interruptedWait: t.Waits.Interrupted,
+		pid: t.ProcessID, draws: t.Sequences.ListDraws(), interruptedWait: t.Waits.Interrupted,
 	}
-	buffer := make([]byte, 0, len(source)+len(request.settings)+len(request.escrow)+32*(len(values)+1))
+	buffer := make([]byte, 0, len(source)+len(request.settings)+32*(len(values)+4))
 	for i, value := range values {
 		buffer = types.AppendValue(buffer, plan.ParameterTypes[i].Base(), value)
 	}
 	request.values = buffer
+	return request
+}
+
+func (s *Sender) sendRequest(plan *executor.Plan, values []types.Value, target *kv.ForwardError) ([]byte, error) {
+	x, t, request := s.executor, s.executor.Txn, s.newRequest(plan, values)
+	request.escrow = target.EncodedEscrow
 	t.Work.RoundTripCount++
 	s.node.forwards.Inc()
 	return s.node.executors.Store.Forward(x.Context.Ctx, target, t.NewStatementOptions(0), func() []byte {
@@ -100,7 +107,7 @@ func (s *Sender) sendRequest(plan *executor.Plan, values []types.Value, target *
 		if deadline, ok := s.timer.GetDeadline(); ok {
 			request.timeout = min(request.timeout, time.Until(deadline))
 		}
-		return codec.Append(buffer[len(buffer):], &request)
+		return codec.Append(request.values[len(request.values):], &request)
 	})
 }
 

@@ -169,6 +169,12 @@ func (w *worker) runStatement() (err error) {
 	defer w.stopTimer()
 	x.Context.StatementTime, x.Context.TransactionTime, t.Waits.Interrupted = now, now, w.request.interruptedWait
 	t.Start()
+	if part := w.request.part; part != nil {
+		x.Context.StatementTime, x.Context.TransactionTime = time.UnixMicro(part.statementMicros), time.UnixMicro(part.transactionMicros)
+		if err := t.ImportSnapshot(part.snapshot); err != nil {
+			return err
+		}
+	}
 	if err := x.Admit(executor.Query{Statement: w.statement}.PredictEffects()); err != nil {
 		return err
 	}
@@ -192,7 +198,9 @@ func (w *worker) attemptStatement() (err error) {
 	if w.plan, _, err = x.Open(executor.Query{Statement: w.statement}, w.bindPlan); err != nil {
 		return err
 	}
-	if !w.plan.Writes {
+	if w.request.part != nil {
+		return w.runPart()
+	} else if !w.plan.Writes {
 		// A query has no effect that its gateway could not disown, so it may take longer. The gateway can cancel it.
 		w.node.setQueryRunning(w, true)
 		defer w.node.setQueryRunning(w, false)

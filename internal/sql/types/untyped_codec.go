@@ -8,12 +8,17 @@ import (
 	"regionsql/internal/base/codec"
 )
 
-// UntypedRow encodes values without their types, for a temporary file. Only the UntypedRow that
-// encoded them can decode them, because it keeps the field lists of their records.
+// UntypedRow encodes values without their types, for a temporary file or a partial aggregate. It keeps the field
+// lists of their records.
 type UntypedRow struct {
 	// Values has the same length for every row. Decoded values may alias the input.
 	Values     []Value
 	fieldLists [][]Field
+}
+
+// ContainsRecord reports whether only the UntypedRow that encodes v can decode it.
+func (v Value) ContainsRecord() bool {
+	return v.kind == RecordKind || slices.ContainsFunc(v.getChildren(), Value.ContainsRecord)
 }
 
 // Code implements codec.Message.
