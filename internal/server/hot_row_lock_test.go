@@ -31,6 +31,38 @@ func TestBlockWithAHotRowPrecedesCrossRegionHolds(t *testing.T) {
 	})
 }
 
+func TestCommitsOnHotRowsAreAlignedWhileBlocksLockSeveral(t *testing.T) {
+	const buyerCount, spacing = 10, 37 * time.Millisecond
+	for lockCount, areAligned := range map[int]bool{1: false, 2: true} {
+		runLockTest(t, func(c *lockTest) {
+			remote, local := c.openBlockBesideHolds([]string{formatAccountLock(1), formatAccountLock(2)}[:lockCount]...)
+			c.expectCode(local, "", "ROLLBACK")
+			c.expectCode(remote, "", "ROLLBACK")
+			var buyers []*pgx.Conn
+			for range buyerCount {
+				buyers = append(buyers, c.Connect(7))
+			}
+			var results []<-chan error
+			for _, buyer := range buyers {
+				c.expectCode(local, "", formatDeposit(1))
+				results = append(results, c.startStatements(buyer, "BEGIN", formatDeposit(1), "COMMIT"))
+				time.Sleep(spacing)
+			}
+			var previous time.Time
+			batchCount := 0
+			for _, result := range results {
+				if c.expectResult(result, ""); time.Since(previous) > spacing/2 {
+					batchCount++
+				}
+				previous = time.Now()
+			}
+			if (batchCount <= 4) != areAligned {
+				t.Errorf("after a block with %d locks, %d commits ended at %d times", lockCount, buyerCount, batchCount)
+			}
+		})
+	}
+}
+
 func TestCommitFailsAfterAHoldCommitsUnderItsLock(t *testing.T) {
 	const lockWithoutCounter = "SELECT FROM accounts WHERE id IN (1, 2) FOR UPDATE"
 	for name, statements := range map[string][]string{

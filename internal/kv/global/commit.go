@@ -32,7 +32,7 @@ func (m *Machine) NewCommit(
 	return &commitOperation{Caller: caller, machine: m, request: request, preloadTag: preloadTag}
 }
 
-// Resume implements replica.Operation. A commit with leased or contested writes runs it once to join the
+// Resume implements replica.Operation. A commit that is aligned, or has leased or contested writes, runs it once to join the
 // queue, and again, with the same validation, when it leaves the queue.
 func (o *commitOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
@@ -87,8 +87,32 @@ func (o *commitOperation) Resume(now replica.Instant) {
 			o.enqueue(spans)
 			return
 		}
+		if aligned := m.findAlignedTimestamp(request); aligned != 0 && owner == nil {
+			o.enqueue(nil)
+			o.wait.bound = aligned
+			return
+		}
 	}
 	o.propose(now.Timestamp)
+}
+
+// journal/design/aligned-commits.md has the other values tried.
+const (
+	// alignedGap is the part of each period in which hot rows admit exact locks (lock.Table.NeedsAlignedCommit).
+	alignedGap = 130 * time.Millisecond
+	// maxAlignedLatency bounds the time from a transaction's start to the end of its commit wait, if alignment delays it.
+	maxAlignedLatency = 700 * time.Millisecond
+)
+
+// findAlignedTimestamp returns the next multiple of the alignment period, or zero if request does not wait for that.
+func (m *Machine) findAlignedTimestamp(request *protocol.CommitRequest) hlc.Timestamp {
+	commitWait := protocol.GetCommitWait(m.MaxOffset)
+	period := hlc.Timestamp(commitWait + alignedGap)
+	aligned := (m.leadership.lastTimestamp/period + 1) * period
+	if !request.IsAligned || aligned.Sub(request.Txn.Start)+commitWait > maxAlignedLatency {
+		return 0
+	}
+	return aligned
 }
 
 func (o *commitOperation) enqueue(leasedSpans []kv.Span) {

@@ -44,7 +44,7 @@ type leadership struct {
 	inheritedThrough hlc.Timestamp
 	// committing holds the transactions whose locks stay until their commit fails or its commit wait ends.
 	committing map[protocol.TxnID]bool
-	// queued holds the commits that have their locks, and wait for read-lease holders or their group of writes.
+	// queued holds the commits that have their locks, and wait for read-lease holders, their group of writes or an aligned timestamp.
 	queued map[protocol.TxnID]*commitOperation
 	// holderWaits lists the waits that still delay a commit. The next announcement may share sharedWait.
 	holderWaits []*holderWait

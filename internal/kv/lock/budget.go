@@ -9,10 +9,10 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// Rule 4: a cross-region exact lock may delay one local request or hold, since refusing it to spare a single other
+// A cross-region exact lock may delay one local request or hold, since refusing it to spare a single other
 // request gains nothing. Further delays count against the budget of the group. Past it, an interactive transaction
-// gets such a lock only where it will probably cause none. It is refused at once on a hot row. On any other it goes
-// last, and is refused if local locks keep the row busy for activityWindow.
+// gets such a lock only where it will probably cause none. It is refused at once on a hot row. On any other it is
+// not promoted ahead of local requests, and is refused if local locks keep the row busy for activityWindow.
 const (
 	// delayHalfLife sets the budget: a delay of that age counts half. After a lock of half a second that has exceeded
 	// the budget twofold, hot rows therefore admit none for over 100 times as long.
@@ -79,13 +79,18 @@ func (w *Waiter) isRefusable() bool {
 	return row != nil && w.isCrossRegion && isRefusable(w.owner, row.findHold(w.owner), w.mode)
 }
 
+// deniesPromotion reports whether the budget lets local requests keep bypassing waiter.
+func (t *Table) deniesPromotion(waiter *Waiter) bool {
+	return t.budget.isExceeded() && waiter.delay == delayedLocally && waiter.isRefusable()
+}
+
 // mustRefuse reports whether the budget ends the wait of waiter.
 func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
-	staysBusy := waiter.rank == rankDeferred && now.Sub(waiter.localWaitSince) >= activityWindow
+	staysBusy := waiter.isDeferred && waiter.tier == tierDefault && now.Sub(waiter.localWaitSince) >= activityWindow
 	return waiter.isRefusable() && (staysBusy || t.isHotPastBudget(waiter.owner, waiter.span.Start, waiter.mode, now))
 }
 
-// FindRowPastBudget returns the key of an exclusive lock of owner that rule 4 would now refuse to a
+// FindRowPastBudget returns the key of an exclusive lock of owner that the budget would now refuse to a
 // cross-region transaction, or nil. It examines the first locks only, so that its cost is bounded.
 func (t *Table) FindRowPastBudget(owner *Owner) []byte {
 	if !owner.Priority.IsInteractive {

@@ -18,43 +18,22 @@ const (
 	// delayedByNoLock means that the waiter only awaits its turn, or the outcomes of holds.
 	delayedByNoLock delay = iota
 	delayedLocally
-	delayedByCrossRegionHold
-	delayedByCrossRegionExactLock
-	// delayedByPassingLock is the cross-region exact lock of a younger transaction. It lets no local request
-	// pass, or each would turn cross-region and let the next one pass, without end.
-	delayedByPassingLock
+	delayedAcrossRegions
 )
 
-// classifyExactLock returns the delay of w by a conflicting exact lock of holder.
-func (w *Waiter) classifyExactLock(holder *Owner) delay {
-	switch {
-	case !holder.isCrossRegion():
-		return delayedLocally
-	case w.owner.isOlderThan(holder):
-		return delayedByPassingLock
-	}
-	return delayedByCrossRegionExactLock
-}
-
-func (t *Table) findDelay(waiter *Waiter) delay {
-	slowest, _ := t.findSlowestLock(waiter)
-	return slowest
-}
-
-// findSlowestLock also returns the holder, if it has a cross-region exact lock on the waiter's row.
+// findSlowestLock returns the delay of waiter, and the holder if it has a cross-region exact lock on the waiter's row.
 func (t *Table) findSlowestLock(waiter *Waiter) (slowest delay, holder *Owner) {
 	row := waiter.queue.row
 	if row == nil {
-		t.spans.root.find(waiter.span, func(held *spanLock) bool {
-			if t.conflictsWithSpan(&waiter.request, held) {
-				slowest = waiter.classifyExactLock(held.owner)
+		for blocker := range t.listBlockers(waiter) {
+			if slowest = delayedLocally; blocker.isCrossRegion() {
+				return delayedAcrossRegions, nil
 			}
-			return slowest > delayedLocally
-		})
+		}
 		return slowest, nil
 	}
 	if waiter.mode.IsPreceding && waiter.awaitsEscrow {
-		slowest = delayedByCrossRegionHold
+		slowest = delayedAcrossRegions
 	}
 	own := row.findHold(waiter.owner)
 	for _, held := range row.modes {
@@ -63,13 +42,12 @@ func (t *Table) findSlowestLock(waiter *Waiter) (slowest delay, holder *Owner) {
 		case !held.mode.isCrossRegion():
 			slowest = max(slowest, delayedLocally)
 		case held.mode.isEscrow() && held.mode.Shared&waiter.mode.Changed == 0:
-			slowest = delayedByCrossRegionHold
+			slowest = delayedAcrossRegions
 		default:
 			index := slices.IndexFunc(row.holds, func(other *hold) bool {
 				return other.mode == held.mode && other != own
 			})
-			holder = row.holds[index].owner
-			return waiter.classifyExactLock(holder), holder
+			return delayedAcrossRegions, row.holds[index].owner
 		}
 	}
 	return slowest, nil
@@ -78,6 +56,9 @@ func (t *Table) findSlowestLock(waiter *Waiter) (slowest delay, holder *Owner) {
 // reviewWaiter applies the rules that depend on what a parked waiter waits for. It may cancel the waiter.
 func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	delay, holder := t.findSlowestLock(waiter)
+	waiter.queue.countWaiter(waiter, -1)
+	waiter.delay, waiter.isStarving = delay, waiter.tier != tierDefault && t.isBlockedOnlyByBypassers(waiter)
+	waiter.queue.countWaiter(waiter, 1)
 	switch {
 	case holder == nil:
 	case holder.isPreemptible() && waiter.mode.isEscrow() && t.isHot(waiter.span.Start, waiter.mode.Changed, now):
@@ -88,9 +69,6 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	}
 	if delay > delayedLocally || waiter.localWaitSince == 0 {
 		waiter.localWaitSince = now
-	}
-	if delay == delayedByCrossRegionHold && !waiter.isCrossRegion && waiter.isDrain() {
-		waiter.hasAwaitedDrain = true
 	}
 	switch {
 	case t.mustRefuse(waiter, now):

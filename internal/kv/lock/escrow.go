@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -75,7 +74,6 @@ type escrowHold struct {
 	changes    intervals
 	conditions []kv.Condition
 	assigned   kv.ColumnSet
-	grantedAt  hlc.Timestamp
 	// The arrays spare a typical hold further allocations.
 	changesArray    [2]interval
 	conditionsArray [3]kv.Condition
@@ -236,7 +234,6 @@ func (t *Table) extendEscrow(h *hold, requested *protocol.Hold) {
 	h.row.escrow.count(h.escrow, -1)
 	if h.escrow == nil {
 		h.escrow = t.freeEscrowHolds.take()
-		h.escrow.grantedAt = h.owner.LastRequestAt
 		h.escrow.changes, h.escrow.conditions = h.escrow.changesArray[:0], h.escrow.conditionsArray[:0]
 	}
 	_, assigned := requested.Total.GetDeltaColumns()
@@ -309,7 +306,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 			queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related, doubtfulForms: doubtfulForms,
 		}
 	case protocol.OK:
-		// Rule 5 delays only a grant, since a rejection takes no hold.
+		// A starving hold delays only a grant, since a rejection takes no hold.
 		if row != nil && row.queue.starvingCount > 0 {
 			asked := row.newRequest(owner, own, mode)
 			asked.grantableDelta = write.Hold.Total

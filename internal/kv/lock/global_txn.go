@@ -2,6 +2,7 @@ package lock
 
 import (
 	"slices"
+	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -20,6 +21,8 @@ const (
 	// maxPrecedenceFailures is the number of failures in a row after which a row's next exclusive request,
 	// which is most likely the retry, waits for the holds. That works on whichever connection a pool picks.
 	maxPrecedenceFailures = 3
+	// alignmentDuration is how long NeedsAlignedCommit remembers a request.
+	alignmentDuration = 10 * time.Second
 )
 
 // SetGlobalTxn says whether the locks of owner last as long as those of a commit through the global log.
@@ -84,6 +87,9 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 		return conflict
 	}
 	row := conflict.queue.row
+	if owner.Priority.HasExactLock {
+		t.alignsCommitsUntil = owner.LastRequestAt.Add(alignmentDuration)
+	}
 	if row.precedenceFailureCount >= maxPrecedenceFailures && row.queue.resumed != owner {
 		row.precedenceFailureCount, owner.mayNotPrecede = 0, true
 	}
@@ -103,6 +109,15 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 	return nil
 }
 
+// NeedsAlignedCommit reports whether a global transaction with writes should commit at the same time as others. No lock
+// can precede a hold for about E + D around its commit. If those intervals are scattered, a transaction that locks several hot
+// rows usually waits for one while it blocks another. If they coincide, it waits only for its first row.
+func (t *Table) NeedsAlignedCommit(writes []protocol.Write, now hlc.Timestamp) bool {
+	return now < t.alignsCommitsUntil && slices.ContainsFunc(writes, func(write protocol.Write) bool {
+		return write.Kind == protocol.Add && t.IsRowHot(write.Key, now)
+	})
+}
+
 // PrecedenceOutcome says what became of the preceding locks of a transaction.
 type PrecedenceOutcome uint8
 
@@ -111,7 +126,7 @@ const (
 	PrecedenceKept PrecedenceOutcome = iota
 	// PrecedenceLost means that it failed, but that a retry may succeed.
 	PrecedenceLost
-	// PrecedenceImpossible means that it turned out to be a global transaction itself.
+	// PrecedenceImpossible means that it turned out to be a global transaction itself, or too slow to commit.
 	PrecedenceImpossible
 )
 

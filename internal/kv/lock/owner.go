@@ -28,6 +28,9 @@ type Owner struct {
 	keySets map[Mode]*keySet
 	// firstActiveRequest follows every request that has been withdrawn.
 	firstActiveRequest protocol.RequestNumber
+	// firstUnpromotedRequest follows the latest request that was promoted, and promotedAfter is the last grant before that.
+	firstUnpromotedRequest protocol.RequestNumber
+	promotedAfter          grantNumber
 	// precededKeys are the rows of the holds with Mode.IsPreceding.
 	precededKeys [][]byte
 	// isGlobalTxn and isEffective are also in the Mode of each hold.
@@ -93,7 +96,6 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 	}
 	for _, span := range owner.spans {
 		t.spans.remove(span)
-		t.promoteBatch(&t.spanQueue, owner, span.span)
 		t.markDirty(&t.spanQueue)
 	}
 	t.freeOwners.put(owner)
@@ -107,9 +109,6 @@ func (t *Table) releaseHold(released *hold) {
 	row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
 	row.countMode(released.mode, -1)
 	row.escrow.count(released.escrow, -1)
-	if released.mode.isExact() {
-		t.promoteBatch(&row.queue, released.owner, kv.Span{Start: row.key})
-	}
 	t.freeEscrowHolds.put(released.escrow)
 	t.freeHolds.put(released)
 	t.markDirty(&row.queue)

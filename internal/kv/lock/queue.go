@@ -19,7 +19,7 @@ const (
 	maxShortQueueLength = 64
 )
 
-// queue lists waiters in the order in which they are served (policy.go). Each row has one, and the table
+// queue lists waiters in the order in which they are served (scheduler.go). Each row has one, and the table
 // has one for all waits for span locks.
 type queue struct {
 	// row is nil in Table.spanQueue.
@@ -27,7 +27,7 @@ type queue struct {
 	waiters []*Waiter
 	// exactCount counts the waiters that ask for more than an escrow hold.
 	exactCount int
-	// starvingCount counts the waiters for which isStarving is true.
+	// starvingCount counts the waiters for which stopsHolds is true.
 	starvingCount int
 	// resumed is the owner whose request is being tried again. waiters then has only those ahead of it.
 	resumed *Owner
@@ -55,7 +55,7 @@ func (q *queue) countWaiter(waiter *Waiter, change int) {
 	if !waiter.mode.isEscrow() {
 		q.exactCount += change
 	}
-	if waiter.isStarving() {
+	if waiter.stopsHolds() {
 		q.starvingCount += change
 	}
 }
@@ -78,19 +78,21 @@ type request struct {
 	scope scope
 	// isCrossRegion is set if the transaction will commit through the global log.
 	isCrossRegion bool
-	rank          rank
-	// grantableDelta is the change of a hold that S11 admits. Rule 5 applies only if it is set.
+	tier          tier
+	class         class
+	// grantableDelta is the change of a hold that S11 admits. A starving hold stops only those.
 	grantableDelta kv.Row
 }
 
 // newRequest returns a request of owner. isUpgrade says whether owner already has a lock in span.
 func newRequest(owner *Owner, span kv.Span, mode Mode, isUpgrade bool) request {
-	created := request{owner: owner, span: span, mode: mode, isCrossRegion: owner.isGlobalTxn}
-	switch {
-	case isUpgrade:
-		created.rank = rankUpgrade
-	case owner.isGlobalTxn && owner.Priority.HasExactLock && !mode.isEscrow():
-		created.rank = rankHasLock
+	created := request{
+		owner: owner, span: span, mode: mode, isCrossRegion: owner.isGlobalTxn, tier: tierDefault, class: owner.classifyRequest(mode),
+	}
+	if isUpgrade {
+		created.tier = tierUpgrade
+	} else if owner.Priority.RequestNumber < owner.firstUnpromotedRequest {
+		created.tier = tierPromoted
 	}
 	return created
 }
@@ -145,12 +147,13 @@ type Waiter struct {
 	since, localWaitSince hlc.Timestamp
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
-	// starvingSince, unless zero, is when the holds that the request first waited for had all been replaced by others.
-	starvingSince hlc.Timestamp
-	// stopsAllHolds is set once the holds granted through starvingSince have ended too.
-	stopsAllHolds bool
-	// hasAwaitedDrain and followsDrainBatch belong to maybeFormDrainBatch.
-	hasAwaitedDrain, followsDrainBatch bool
+	// arrivedAfter is the table's last grant at the start of the first wait.
+	arrivedAfter grantNumber
+	// delay and isStarving are as of the latest reviewWaiter. Only a promoted waiter or an upgrade is marked as starving.
+	delay      delay
+	isStarving bool
+	// isDeferred is set once the budget has denied a promotion.
+	isDeferred bool
 	// requestNumber is that of the owner's latest request at the start of the first wait.
 	requestNumber protocol.RequestNumber
 }
@@ -161,7 +164,7 @@ func (w *Waiter) DescribeAwaited() *protocol.Read {
 }
 
 // Wait parks waiter on conflict, unless it cancels continuation at once: because the queue is full, for
-// a rule of the policy, or as the victim of a deadlock.
+// the budget or a stall, or as the victim of a deadlock.
 func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuation Continuation) {
 	q := conflict.queue
 	if q == nil {
@@ -173,24 +176,12 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		continuation.Cancel(protocol.Overloaded)
 		return
 	}
-	previousRank := waiter.rank
 	waiter.request = t.newBlockedRequest(owner, conflict)
-	// A waiter keeps the rank of its batch. That of an upgrade would hide its wait for its turn from listEdges.
-	if q.resumed == owner && previousRank != rankUpgrade {
-		waiter.rank = max(waiter.rank, previousRank)
-	}
 	if waiter.since == 0 {
-		waiter.since, waiter.requestNumber = owner.LastRequestAt, owner.Priority.RequestNumber
+		waiter.since, waiter.requestNumber, waiter.arrivedAfter = owner.LastRequestAt, owner.Priority.RequestNumber, t.lastGrant
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
 	waiter.ignoredColumns, waiter.doubtfulForms = conflict.ignoredColumns, conflict.doubtfulForms
-	if waiter.awaitsEscrow && waiter.mode.isEscrow() {
-		if waiter.starvingSince == 0 && !waiter.awaitsHoldGrantedThrough(waiter.since) {
-			waiter.starvingSince = owner.LastRequestAt
-		} else if waiter.starvingSince != 0 && !waiter.awaitsHoldGrantedThrough(waiter.starvingSince) {
-			waiter.stopsAllHolds = true
-		}
-	}
 	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)
@@ -201,13 +192,6 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 // awaitsOutcomeOf reports whether the answer to w may depend on the outcome of held.
 func (w *Waiter) awaitsOutcomeOf(held *hold) bool {
 	return w.awaitsEscrow && held.owner != w.owner && held.escrow.getColumns()&^w.ignoredColumns != 0
-}
-
-// awaitsHoldGrantedThrough reports whether the answer to w may depend on a hold granted at or before timestamp.
-func (w *Waiter) awaitsHoldGrantedThrough(timestamp hlc.Timestamp) bool {
-	return slices.ContainsFunc(w.queue.row.holds, func(held *hold) bool {
-		return held.escrow != nil && held.escrow.grantedAt <= timestamp && w.awaitsOutcomeOf(held)
-	})
 }
 
 func (t *Table) markContended(q *queue) {
@@ -255,6 +239,8 @@ func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 	for _, q := range t.contended {
 		if q.hasCancellation || q.exactCount > 0 || q.row.hasExclusiveHold(nil) {
 			t.markDirty(q)
+		} else {
+			t.maybePromoteWaiters(q, now)
 		}
 		q.isContended = len(q.waiters) > 0 || q.isDirty
 		if q.row != nil {
@@ -319,6 +305,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 	}
 	clear(t.resuming)
 	t.resuming = t.resuming[:0]
+	t.maybePromoteWaiters(q, now)
 }
 
 // mustKeepWaiting spares resumeQueue the tries that cannot succeed.

@@ -148,6 +148,7 @@ func (s *script) runCommand(words []string) {
 		s.table.FindOwner(txn).MarkStalled()
 	default:
 		r := &scriptRequest{script: s, txn: txn, verb: words[1], keys: words[2], options: words[3:]}
+		s.table.GetOrCreateOwner(txn, s.now).Priority.RequestNumber++
 		r.waiter.ReportsStall = slices.Contains(r.options, "reports-stall")
 		r.resume()
 		if r.waiter.queue != nil {

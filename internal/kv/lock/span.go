@@ -16,6 +16,7 @@ type spanLock struct {
 	// requestedMode differs from mode if the lock precedes global holds.
 	requestedMode Mode
 	scope         scope
+	grantNumber   grantNumber
 
 	left, right *spanLock
 	priority    uint64
@@ -39,7 +40,8 @@ func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode, within *scope) 
 	}
 	granted := t.spans.findOwnLock(owner, span, mode, within)
 	if granted == nil {
-		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode, scope: *within}
+		t.lastGrant++
+		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode, scope: *within, grantNumber: t.lastGrant}
 		owner.spans = append(owner.spans, granted)
 	} else {
 		t.spans.remove(granted)

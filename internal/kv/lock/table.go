@@ -3,7 +3,7 @@
 // It is a passive data structure under its owner's mutex: a request that cannot be granted gets a
 // Conflict, its caller parks a Waiter on that, and TakeResumable returns the request for another try.
 // The table reads no clock. The time of a request is the now of its GetOrCreateOwner.
-// policy.go has the rules about who goes first.
+// scheduler.go decides which of the conflicting requests goes first.
 package lock
 
 import (
@@ -43,9 +43,6 @@ func (m Mode) isWriter() bool      { return m.IsExclusive || m.Changed != 0 }
 func (m Mode) isShared() bool      { return !m.isWriter() && !m.IsUpdate }
 func (m Mode) isEscrow() bool      { return !m.IsExclusive && m.Changed != 0 }
 func (m Mode) isOnlyEscrow() bool  { return m.isEscrow() && m.Shared == 0 }
-
-// isExact reports whether a lock of mode m is no hold, or also fixes the value of its counter.
-func (m Mode) isExact() bool { return !m.isEscrow() || m.Shared&m.Changed != 0 }
 
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {
@@ -96,6 +93,7 @@ type hold struct {
 	replacement rowChange
 	// requestNumber is that of the owner's latest request when the hold was created.
 	requestNumber protocol.RequestNumber
+	grantNumber   grantNumber
 }
 
 type rowLock struct {
@@ -135,6 +133,8 @@ type Table struct {
 	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
 	budget      budget
 	traffic     trafficLog
+	// alignsCommitsUntil is advanced by each preceding request that meets a lock while its owner has an exact one.
+	alignsCommitsUntil hlc.Timestamp
 
 	owners    map[protocol.TxnID]*Owner
 	rows      keylist.List[*rowLock]
@@ -144,8 +144,9 @@ type Table struct {
 	// dirty lists those whose waiters may now proceed.
 	contended, dirty []*queue
 	// resuming holds the waiters of a queue during resumeQueue, and is otherwise empty.
-	resuming []*Waiter
-	victims  protocol.TxnList
+	resuming  []*Waiter
+	victims   protocol.TxnList
+	lastGrant grantNumber
 
 	freeOwners       freeList[Owner]
 	freeRows         freeList[rowLock]
@@ -353,7 +354,8 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 		}
 		own = t.freeHolds.take()
 		own.owner, own.row, own.index = owner, row, len(row.holds)
-		own.requestNumber = owner.Priority.RequestNumber
+		t.lastGrant++
+		own.requestNumber, own.grantNumber = owner.Priority.RequestNumber, t.lastGrant
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}

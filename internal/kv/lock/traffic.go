@@ -14,7 +14,7 @@ type rowTraffic struct {
 	lastHoldAt, otherHoldAt hlc.Timestamp
 }
 
-// trafficLog exempts a session from rule 4 on a row that only it uses. It is kept only past the budget.
+// trafficLog exempts a session from the budget on a row that only it uses. It is kept only past the budget.
 type trafficLog struct {
 	rows     map[string]*rowTraffic
 	prunedAt hlc.Timestamp

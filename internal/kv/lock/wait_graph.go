@@ -2,6 +2,7 @@ package lock
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -164,26 +165,35 @@ func (t *Table) FindBlocker(owner *Owner, conflict *Conflict) *protocol.TxnID {
 // listEdges iterates over the edges to the holders that waiter waits for, or else to a waiter ahead of it.
 func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 	return func(yield func(Edge) bool) {
-		row := waiter.queue.row
-		switch {
-		case !waiter.awaitsEscrow && !t.isHeldAgainst(waiter):
-			ahead := t.findPredecessor(waiter.queue, &waiter.request)
-			if ahead != nil {
-				edge := waiter.newEdge(ahead.owner)
-				edge.IsQueueOrder = true
-				yield(edge)
-			}
-		case row == nil:
-			t.spans.root.find(waiter.span, func(held *spanLock) bool {
-				return t.conflictsWithSpan(&waiter.request, held) && !yield(waiter.newEdge(held.owner))
-			})
-		default:
-			mode := waiter.mode.extendedBy(row.findHold(waiter.owner))
-			for _, held := range row.holds {
-				isAwaited := mode.conflictsWith(held.mode) || waiter.awaitsOutcomeOf(held)
-				if isAwaited && held.owner != waiter.owner && !yield(waiter.newEdge(held.owner)) {
+		if waiter.awaitsEscrow || t.isHeldAgainst(waiter) {
+			for blocker := range t.listBlockers(waiter) {
+				if !yield(waiter.newEdge(blocker)) {
 					return
 				}
+			}
+		} else if ahead := t.findPredecessor(waiter.queue, &waiter.request); ahead != nil {
+			edge := waiter.newEdge(ahead.owner)
+			edge.IsQueueOrder = true
+			yield(edge)
+		}
+	}
+}
+
+// listBlockers iterates over the owners and grants of the locks whose release or outcome waiter awaits.
+func (t *Table) listBlockers(waiter *Waiter) iter.Seq2[*Owner, grantNumber] {
+	return func(yield func(*Owner, grantNumber) bool) {
+		row := waiter.queue.row
+		if row == nil {
+			t.spans.root.find(waiter.span, func(held *spanLock) bool {
+				return t.conflictsWithSpan(&waiter.request, held) && !yield(held.owner, held.grantNumber)
+			})
+			return
+		}
+		mode := waiter.mode.extendedBy(row.findHold(waiter.owner))
+		for _, held := range row.holds {
+			isAwaited := mode.conflictsWith(held.mode) || waiter.awaitsOutcomeOf(held)
+			if isAwaited && held.owner != waiter.owner && !yield(held.owner, held.grantNumber) {
+				return
 			}
 		}
 	}

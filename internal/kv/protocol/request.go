@@ -191,6 +191,8 @@ type CommitRequest struct {
 	After ExportDependencies
 	// ExcludedGroups lists the participants that After does not cover.
 	ExcludedGroups []kv.GroupID
+	// IsAligned delays a commit without global writes until its timestamp is just above a multiple of a fixed period.
+	IsAligned bool
 }
 
 // Route implements Request.
@@ -203,6 +205,7 @@ func (r *CommitRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.OldestPrepare)
 	codec.Messages(c, (*[]ExportDependency)(&r.After))
 	codec.Slice(c, &r.ExcludedGroups, codec.Uint)
+	codec.Bool(c, &r.IsAligned)
 	codec.Messages(c, &r.RequiredLocks)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)

@@ -101,6 +101,8 @@ type Response struct {
 	NeedsOutcome bool
 	// HasHotRow is set if a request with PrecedesOnlyIfHot has locked a hot row.
 	HasHotRow bool
+	// AlignsCommit asks the gateway of a logged global attempt to set CommitRequest.IsAligned.
+	AlignsCommit bool
 	// LockedColumns, unless empty, are the only columns of Rows[0] that a lock protects.
 	LockedColumns kv.ColumnSet
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
@@ -164,6 +166,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.StableThrough)
 	codec.Bool(c, &r.NeedsOutcome)
 	codec.Bool(c, &r.HasHotRow)
+	codec.Bool(c, &r.AlignsCommit)
 	codeColumns(c, &r.LockedColumns)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)

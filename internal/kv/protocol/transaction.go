@@ -42,7 +42,9 @@ type Priority struct {
 	// HasExactLock is set if the transaction has a shared or exclusive lock in any group.
 	HasExactLock bool
 	// KeepsLocks is set if the client relies on the transaction's shared and exclusive locks. Only a fault ends those.
-	KeepsLocks    bool
+	KeepsLocks bool
+	// FollowsHolds is set once prepares have repeatedly been too slow to precede the holds of global transactions (S16).
+	FollowsHolds  bool
 	RequestNumber RequestNumber
 }
 
@@ -61,6 +63,7 @@ func (p *Priority) Code(c *codec.Codec) {
 	codec.Bool(c, &p.WasVictim)
 	codec.Bool(c, &p.HasExactLock)
 	codec.Bool(c, &p.KeepsLocks)
+	codec.Bool(c, &p.FollowsHolds)
 	codec.Uint(c, &p.RequestNumber)
 }
 

@@ -135,6 +135,7 @@ func (m *Machine) proposeAttempt(proposed *attempt, responder protocol.Responder
 	proposed.response = response
 	m.addAttempt(proposed)
 	m.maybeRequestOutcome(proposed)
+	response.AlignsCommit = proposed.Mode == protocol.Global && m.Leader.Locks.NeedsAlignedCommit(proposed.Writes, proposed.timestamp)
 	proposal := replica.Proposal{Command: (*prepareCommand)(proposed), Responder: responder, Response: response}
 	m.Propose(proposal, proposed.timestamp)
 }

@@ -125,7 +125,7 @@ func (m *Machine) findPrecedenceRefusal(
 	}
 	stableThrough := m.CheckPrecedence(owner, request.Writes, now)
 	switch {
-	case stableThrough != hlc.MaxTimestamp && crossesRegions(request.Mode):
+	case stableThrough != hlc.MaxTimestamp && (crossesRegions(request.Mode) || request.Priority.FollowsHolds):
 		return m.RefusePrecedence(owner, lock.PrecedenceImpossible)
 	case stableThrough == 0:
 		return m.RefusePrecedence(owner, lock.PrecedenceLost)

@@ -78,7 +78,7 @@ func (m *Machine) tryReadLock(
 
 // mayReadsPrecede reports whether request can be ordered before the global holds on the rows that it read.
 func (m *Machine) mayReadsPrecede(request *protocol.PrepareRequest, now hlc.Timestamp) bool {
-	return !crossesRegions(request.Mode) && m.GlobalDecided.Get() >= now.Add(minStableDuration)
+	return !crossesRegions(request.Mode) && !request.Priority.FollowsHolds && m.GlobalDecided.Get() >= now.Add(minStableDuration)
 }
 
 // appendSharedRead appends the read of request at index, if its lock outlasts the step.

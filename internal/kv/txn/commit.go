@@ -322,6 +322,7 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 		c.addResult(sent.Response.Status, sent.Response.Timestamp)
 		result := &c.results[len(c.results)-1]
 		result.Contested, result.NeedsOutcome = sent.Response.Contested, sent.Response.NeedsOutcome
+		t.attempts.RecordAlignment(sent.Response)
 	}
 	c.calls = recycleSlice(c.calls)
 	return err

@@ -25,6 +25,7 @@ type Attempts struct {
 	inDoubt protocol.AttemptNumber
 	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
 	awaitsPartitionedRegion bool
+	alignsCommit            bool
 }
 
 // Reset makes r describe txn, which has no lock yet. It keeps r's memory.
@@ -35,6 +36,11 @@ func (r *Attempts) AddGroup(group kv.GroupID) {
 	if !r.HasLocksIn(group) {
 		r.groups = append(r.groups, group)
 	}
+}
+
+// RecordAlignment keeps the Response.AlignsCommit of an attempt.
+func (r *Attempts) RecordAlignment(response *protocol.Response) {
+	r.alignsCommit = r.alignsCommit || response.AlignsCommit
 }
 
 // HasLocks reports whether the transaction may have a lock.

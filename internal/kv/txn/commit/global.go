@@ -66,6 +66,7 @@ func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
 	if len(m.decision.Writes) > 0 {
 		m.attempts.AddGroup(kv.GlobalGroup)
 	}
+	m.decision.IsAligned = m.attempts.alignsCommit
 	m.maybeAnnounceSingleHold()
 	m.sendMessage(Deciding, Message{m.decision, kv.GlobalGroup, kv.GlobalHome})
 }

@@ -23,6 +23,9 @@ import (
 // maxRechecks bounds how often a commit compares old reads by value before it fails.
 const maxRechecks = 2
 
+// maxPrecedingExpiries bounds the expired attempts after which a commit still tries to precede holds (S16).
+const maxPrecedingExpiries = 3
+
 // State says what the caller must do next, with the arguments in Effects.
 type State uint8
 
@@ -276,6 +279,7 @@ func (m *Machine) recoverFromRefusal(refusal Refusal) {
 		m.effects.State = Rechecking
 	case refusal.Status == protocol.Expired:
 		m.expiryCount++
+		m.options.Priority.FollowsHolds = m.expiryCount > maxPrecedingExpiries
 		m.effects.State = BackingOff
 	case refusal.Status.IsTransient():
 		m.effects.State = BackingOff
