@@ -70,17 +70,20 @@ func (f *FieldReader) Next() bool {
 	if valueSize <= 0 {
 		return false
 	}
-	rest := f.rest[tagSize+valueSize:]
 	isBytes := tag&1 == 1
-	if isBytes && value > uint64(len(rest)) {
+	if isBytes && value > uint64(len(f.rest)-tagSize-valueSize) {
 		return false
 	}
+	// Escape analysis keeps the row off the heap only while each assignment slices f.rest itself.
+	f.rest = f.rest[tagSize+valueSize:]
 	f.Column, f.IsBytes = ColumnID(tag>>1), isBytes
 	if !f.IsBytes {
-		f.Int, f.Bytes, f.rest = int64(value>>1)^-int64(value&1), nil, rest
+		f.Int, f.Bytes = int64(value>>1)^-int64(value&1), nil
 		return true
 	}
-	f.Int, f.Bytes, f.rest = 0, rest[:value:value], rest[value:]
+	f.Int = 0
+	f.Bytes = f.rest[:value:value]
+	f.rest = f.rest[value:]
 	return true
 }
 
@@ -104,7 +107,7 @@ func (f *FieldReader) SeekColumn(column ColumnID) bool {
 				offset++
 			}
 		}
-		f.rest = rest[min(offset, len(rest)):]
+		f.rest = f.rest[min(offset, len(rest)):]
 		if !f.Next() {
 			return false
 		}
