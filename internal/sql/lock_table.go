@@ -44,6 +44,11 @@ func (s *Session) lockNamedRelation(name *pg_query.RangeVar, node *pg_query.Lock
 		}
 		previousCount := s.locks.holder.CountTransactionLocks()
 		err = s.lockRelation(relation, s.settings.GetUser(), node, map[schema.OID]bool{})
+		for _, partition := range s.getCatalog().ListDescendants(relation) {
+			if err == nil && name.Inh {
+				err = s.lockRelation(partition, partition.Owner, node, map[schema.OID]bool{})
+			}
+		}
 		if err != nil || s.locks.holder.CountTransactionLocks() == previousCount {
 			return err
 		}

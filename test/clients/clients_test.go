@@ -82,7 +82,7 @@ func TestPgDumpRestoresInBothDirections(t *testing.T) {
 }
 
 func TestGoClients(t *testing.T) {
-	for _, client := range []string{"pgx", "gorm", "migrate"} {
+	for _, client := range []string{"pgx", "gorm", "migrate", "river", "ent"} {
 		t.Run(client, func(t *testing.T) {
 			compareServers(t, client, func(d database) string {
 				// GORM creates indexes in map order.

@@ -42,6 +42,10 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 	if alter.Objtype == pg_query.ObjectType_OBJECT_TYPE {
 		s.alterComposite(alter)
 		return
+	} else if first := alter.Cmds[0].GetAlterTableCmd(); first.Subtype == pg_query.AlterTableType_AT_AttachPartition ||
+		first.Subtype == pg_query.AlterTableType_AT_DetachPartition {
+		s.alterPartitions(alter, first)
+		return
 	}
 	relation := s.resolveAlteredRelation(alter.Relation, alter.Objtype, alter.MissingOk)
 	if relation == nil {

@@ -52,6 +52,9 @@ func (b *tableBuilder) finish() {
 		primary.Columns = []schema.IndexColumn{{Column: rowID.ID}}
 		b.change.Fill = append(b.change.Fill, rowID.ID)
 	}
+	if b.table.PartitionKey != nil {
+		b.checkPartitionKey()
+	}
 	b.assignStorage(b.table, b.needsRewrite)
 	if b.needsRewrite && b.IsImplicit {
 		b.table.CopiedStorageID = b.table.PrimaryIndex().StorageID

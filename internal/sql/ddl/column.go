@@ -84,6 +84,18 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 	}
 	checkColumnType(column)
 	b.setCollation(column, definition.CollClause)
+	constraints = b.applyColumnConstraints(column, definition, false)
+	if b.original != nil {
+		b.initializeExistingRows(column)
+	}
+	return constraints
+}
+
+// applyColumnConstraints returns those constraints of definition that are not attributes of column, in the form of
+// table constraints. With isInherited, a default replaces that of the parent.
+func (b *tableBuilder) applyColumnConstraints(
+	column *schema.Column, definition *pg_query.ColumnDef, isInherited bool,
+) (constraints []*pg_query.Constraint) {
 	isNullable := false
 	for _, node := range definition.Constraints {
 		switch constraint := node.GetConstraint(); constraint.Contype {
@@ -93,6 +105,9 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 			column.NotNull = true
 		case pg_query.ConstrType_CONSTR_DEFAULT, pg_query.ConstrType_CONSTR_IDENTITY,
 			pg_query.ConstrType_CONSTR_GENERATED:
+			if rejectIf(isInherited && constraint.Contype != pg_query.ConstrType_CONSTR_DEFAULT, "an identity or generated column of a partition"); isInherited {
+				column.Default = ""
+			}
 			b.addValueSource(column, constraint)
 		case pg_query.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg_query.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		case pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE, pg_query.ConstrType_CONSTR_ATTR_DEFERRED:
@@ -112,9 +127,6 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 	if isNullable && column.NotNull {
 		fail(pgerrcode.SyntaxError, `conflicting NULL/NOT NULL declarations for column "%s" of table "%s"`,
 			column.Name, b.table.Name)
-	}
-	if b.original != nil {
-		b.initializeExistingRows(column)
 	}
 	return constraints
 }
@@ -292,6 +304,14 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 	b.dropColumnFromViews(b.table, column.Name)
 	b.dropColumnFromJoinAliases(column.ID)
 	b.table.Columns = slices.DeleteFunc(b.table.Columns, func(c schema.Column) bool { return c.ID == column.ID })
+	for _, partition := range b.editor.ListDescendants(b.table) { // Their copies of the column follow.
+		if ordinal := partition.FindColumn(column.Name); ordinal >= 0 {
+			updateDescriptor(b.statement, partition, func(t *schema.Table) {
+				t.Columns[ordinal].Default = ""
+				setDefaultDependencies(t)
+			})
+		}
+	}
 	b.dropOwnedSequences(column.ID, d)
 }
 

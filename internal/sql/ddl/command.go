@@ -65,6 +65,7 @@ func (s *statement) editCatalog() {
 	s.result.Tag, edit = dispatchStatement(s, s.Statement)
 	edit()
 	s.dropRoutineDependents()
+	s.propagateToPartitions()
 	s.propagateTypeChanges()
 	s.checkNoChangeInProgress()
 }
@@ -94,6 +95,7 @@ func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
 		s.runRowWork()
 		s.recordFill()
 	}
+	s.runPartitionWork()
 	s.save()
 	return s
 }

@@ -23,8 +23,7 @@ func checkTableStorage(accessMethod, tablespace string, onCommit pg_query.OnComm
 func checkTablespace(name string) { rejectIf(name != "" && name != "pg_default", "TABLESPACE") }
 
 func (s *statement) createTable(create *pg_query.CreateStmt) {
-	rejectIf(create.Partspec != nil || create.Partbound != nil, "table partitioning")
-	rejectIf(len(create.InhRelations) > 0, "INHERITS")
+	rejectIf(len(create.InhRelations) > 0 && create.Partbound == nil, "INHERITS")
 	rejectIf(create.OfTypename != nil, "CREATE TABLE OF")
 	checkTableStorage(create.AccessMethod, create.Tablespacename, create.Oncommit)
 	created := s.startRelation(create.Relation, schema.TableKind, create.IfNotExists)
@@ -32,17 +31,32 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 		return
 	}
 	b := s.buildTable(created)
+	var parent *schema.Table
+	if create.Partbound != nil {
+		parent = b.startPartition(create)
+	}
 	var constraints []*pg_query.Constraint
 	for _, element := range create.TableElts {
 		if like := element.GetTableLikeClause(); like != nil {
 			b.copyDefinition(like)
-		} else if column := element.GetColumnDef(); column != nil {
+		} else if column := element.GetColumnDef(); column != nil && parent != nil {
+			constraints = append(constraints, b.applyColumnConstraints(resolveColumn(b.table, column.Colname), column, true)...)
+		} else if column != nil {
 			constraints = append(constraints, b.addColumn(column)...)
 		} else {
 			constraints = append(constraints, element.GetConstraint())
 		}
 	}
 	b.addConstraints(mergeEqualKeys(constraints))
+	if parent != nil {
+		b.inheritObjects(parent, new(schema.Table))
+		if !hasParameter(readParameters(create.Options), "locality") {
+			b.setParameters(listLocalityOptions(parent), nil)
+		}
+	}
+	if create.Partspec != nil {
+		b.setPartitionKey(create.Partspec)
+	}
 	b.setParameters(create.Options, nil)
 	b.finish()
 	s.emptiedTables = append(s.emptiedTables, created.OID)

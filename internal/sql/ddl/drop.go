@@ -87,6 +87,9 @@ func (s *statement) resolveDroppedRelation(name *pg_query.RangeVar, kind schema.
 // dropRelations removes relations together, so dependencies among them need no CASCADE.
 func (d *dropper) dropRelations(relations ...*schema.Table) {
 	for _, relation := range relations {
+		relations = append(slices.Clip(relations), d.editor.ListDescendants(relation)...)
+	}
+	for _, relation := range relations {
 		relations = append(slices.Clip(relations), d.editor.ListOwnedSequences(relation.OID)...)
 	}
 	for _, relation := range relations {
@@ -219,10 +222,18 @@ func (s *statement) listTruncatedTables(truncate *pg_query.TruncateStmt) (target
 		}
 	}
 	for i := 0; i < len(targets); i++ {
-		s.requirePrivilege(targets[i], schema.Truncate)
+		isParent := func(t *schema.Table) bool { return t.OID == targets[i].PartitionBound.Parent }
+		if targets[i].PartitionBound == nil || !slices.ContainsFunc(targets[:i], isParent) {
+			s.requirePrivilege(targets[i], schema.Truncate)
+		}
+		for _, partition := range s.editor.ListPartitions(targets[i]) {
+			if !slices.Contains(targets, partition) {
+				targets = append(targets, partition)
+			}
+		}
 		for _, reference := range s.editor.ListReferences(targets[i].OID) {
 			child := reference.Child
-			if slices.Contains(targets, child) {
+			if slices.ContainsFunc(targets, func(t *schema.Table) bool { return t == child || slices.Contains(s.editor.ListDescendants(t), child) }) {
 				continue
 			}
 			if !isCascade(truncate.Behavior) {

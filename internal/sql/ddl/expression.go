@@ -131,6 +131,9 @@ func listRowExpressions(owner *schema.Table) (texts []*string) {
 	for i := range owner.Checks {
 		texts = append(texts, &owner.Checks[i].Expression)
 	}
+	for i := 0; owner.PartitionKey != nil && i < len(owner.PartitionKey.Expressions); i++ {
+		texts = append(texts, &owner.PartitionKey.Expressions[i])
+	}
 	for i := range owner.Indexes {
 		index := &owner.Indexes[i]
 		texts = append(texts, &index.Predicate)

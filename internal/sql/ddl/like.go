@@ -37,7 +37,7 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 		}
 	}
 	for _, check := range source.Checks {
-		if like.Options&likeConstraints != 0 {
+		if like.Options&likeConstraints != 0 && !check.IsPartitionBound {
 			b.requireUnusedConstraintName(check.Name)
 			b.addCheck(&pg_query.Constraint{Conname: check.Name, RawExpr: parseExpression(check.Expression)})
 			b.table.Checks[len(b.table.Checks)-1].Comment = check.Comment

@@ -126,14 +126,13 @@ func (s *statement) hasSameEffect(original *statement) bool {
 // listDependencies returns the objects that s changes, and the tables whose rows it reads.
 func (s *statement) listDependencies() []schema.OID {
 	oids := s.editor.ListChanged()
-	if s.rowWork == nil {
-		return oids
-	}
-	for _, key := range s.rowWork.EarlyKeys {
-		oids = append(oids, key.Parent)
-	}
-	for _, reference := range s.rowWork.lateKeys {
-		oids = append(oids, reference.Child.OID, reference.ForeignKey.Parent)
+	for _, work := range append([]*rowWork{cmp.Or(s.rowWork, new(rowWork))}, s.partitionWork...) {
+		for _, key := range work.EarlyKeys {
+			oids = append(oids, key.Parent)
+		}
+		for _, reference := range work.lateKeys {
+			oids = append(oids, reference.Child.OID, reference.ForeignKey.Parent)
+		}
 	}
 	return oids
 }
@@ -168,6 +167,7 @@ func (c *Command) startPending(ctx context.Context, txn kv.Txn, p *Pending) *sta
 		s.runRowWork()
 		s.recordFill()
 	}
+	s.runPartitionWork()
 	s.reportChangedRelations()
 	p.add(s)
 	return s

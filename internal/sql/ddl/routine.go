@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -67,7 +68,13 @@ func (s *statement) createRoutine(create *pg_query.CreateFunctionStmt) {
 		s.bindRoutineBody(routine)
 	}
 	if s.editor.Put(routine); !s.SkipsBodyChecks {
-		pgerror.Raise(s.Environment.Routines.ValidateRoutine(s.Environment, routine, nil))
+		environment := *s.Environment
+		for _, setting := range routine.Settings {
+			if setting.Name == "search_path" {
+				environment.SearchPath = pgerror.Must(new(settings.Values).With(setting.Name, setting.Value)).SearchPath
+			}
+		}
+		pgerror.Raise(environment.Routines.ValidateRoutine(&environment, routine, nil))
 	}
 }
 

@@ -33,6 +33,8 @@ type statement struct {
 	result   Result
 	// rowWork is set if the edits need a pass over the rows of a table.
 	rowWork *rowWork
+	// partitionWork replaces rowWork if the statement changes a table together with its partitions.
+	partitionWork []*rowWork
 	// runQuery is set by CREATE TABLE AS and ALTER DOMAIN. It is not called when the edits are repeated on a newer catalog.
 	runQuery func()
 	// emptiedTables lists the tables that CREATE TABLE or TRUNCATE has given empty storage.

@@ -101,6 +101,7 @@ func (s *statement) createTrigger(create *pg_query.CreateTrigStmt) {
 		IsRowLevel: create.Row, Mode: schema.FiresAtOrigin, Arguments: listStrings(create.Args),
 	}
 	rejectIf(trigger.IsRowLevel && trigger.Events&schema.Truncate != 0, "TRUNCATE FOR EACH ROW")
+	rejectIf(len(create.TransitionRels) > 0 && original.PartitionKey != nil, "a transition table of a partitioned table")
 	setTransitionTables(trigger, create)
 	if create.WhenClause != nil {
 		b.storeTriggerCondition(trigger, create.WhenClause)
@@ -109,6 +110,8 @@ func (s *statement) createTrigger(create *pg_query.CreateTrigStmt) {
 	if replaced := b.table.FindTrigger(trigger.Name); replaced == nil || !create.Replace {
 		requireUnusedTriggerName(b.table, trigger.Name)
 		trigger.OID = s.allocateOID()
+	} else if replaced.Inherited != 0 {
+		fail(pgerrcode.DuplicateObject, `trigger "%s" for relation "%s" is an internal or a child trigger`, trigger.Name, original.Name)
 	} else if replaced.Constraint != nil {
 		fail(pgerrcode.DuplicateObject, `trigger "%s" for relation "%s" is a constraint trigger`, trigger.Name, original.Name)
 	} else {

@@ -80,6 +80,13 @@ func listStoredExpressions(descriptor schema.Descriptor) (texts []*string) {
 		for i := range d.Columns {
 			texts = append(texts, &d.Columns[i].Default)
 		}
+		if bound := d.PartitionBound; bound != nil {
+			for _, values := range [][]string{bound.Values, bound.From, bound.To} {
+				for i := range values {
+					texts = append(texts, &values[i])
+				}
+			}
+		}
 		for _, trigger := range d.Triggers {
 			texts = append(texts, &trigger.Condition)
 		}

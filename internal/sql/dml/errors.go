@@ -81,7 +81,12 @@ func (r *rowRules) newNullError(s *exec.State, row []types.Value, ordinal int, i
 }
 
 func (r *rowRules) newCheckError(s *exec.State, row []types.Value, name string, isExisting bool) error {
-	if isExisting {
+	if name == "" && isExisting {
+		return r.newViolation(pgerrcode.CheckViolation, "", fmt.Sprintf(`partition constraint of relation "%s" is violated by some row`, r.table.Name), "")
+	} else if name == "" {
+		return r.newViolation(pgerrcode.CheckViolation, "", fmt.Sprintf(`new row for relation "%s" violates partition constraint`, r.table.Name),
+			r.describeFailingRow(s, row))
+	} else if isExisting {
 		return r.newViolation(pgerrcode.CheckViolation, name,
 			fmt.Sprintf(`check constraint "%s" of relation "%s" is violated by some row`, name, r.table.Name), "")
 	}

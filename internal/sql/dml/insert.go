@@ -32,7 +32,9 @@ type insertion struct {
 	conflict *conflictClause
 	// triggers may be nil.
 	triggers *triggerSet
-	// RETURNING reads the row at firstSlot, and its system column xmax at xmaxSlot.
+	// router is nil unless the table is partitioned.
+	router *router
+	// RETURNING reads the row at firstSlot, and its system column xmax at xmaxSlot. With a router, tableoid follows that.
 	firstSlot, xmaxSlot int
 	// runLocal holds the insertRun.
 	runLocal int
@@ -76,7 +78,14 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 	}
 	n.findFreshKeys()
 	n.xmaxSlot = scope.AddSystemColumn("xmax", types.XID)
-	mutation := &plan.Mutation{Operation: addStatementTriggers(n, sets...)}
+	var operation exec.Mutation = n
+	if w.table.PartitionKey != nil {
+		scope.AddSystemColumn("tableoid", types.Oid)
+		if operation, err = (routedInsertion{n}), n.compileRouting(scope, alias, statement.OnConflictClause); err != nil {
+			return nil, err
+		}
+	}
+	mutation := &plan.Mutation{Operation: addStatementTriggers(operation, sets...)}
 	mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList)
 	requireSelectIfRead(scope, w.table, n.firstSlot, mutation.Returning)
 	w.isRepeatable = w.rebuild == nil && !w.group.hasTriggers && n.canRunTwice(mutation.Returning)

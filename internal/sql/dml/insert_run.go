@@ -21,6 +21,11 @@ type insertRun struct {
 	lockedAtFlush int
 }
 
+func (r *insertRun) resetRows() {
+	r.proposed.reset()
+	r.rowIndex, r.isExhausted, r.position = 0, false, 0
+}
+
 func (n *insertion) getRun(s *exec.State) *insertRun { return exec.GetLocal[insertRun](s, n.runLocal) }
 
 // Start implements exec.Mutation.
@@ -31,8 +36,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 	run := n.getRun(s)
 	run.attach(n.getBatch(s))
 	run.applyDurability()
-	run.proposed.reset()
-	run.rowIndex, run.isExhausted, run.position = 0, false, 0
+	run.resetRows()
 	run.readsAhead = !n.group.runsStatements && !n.group.hasTriggers && !(step.InputWrites && n.hasOrderedEvents())
 	if n.source == nil {
 		return nil

@@ -43,6 +43,11 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 		return nil, err
 	}
 	n.findFreshKeys()
+	if target.PartitionKey != nil {
+		if err := n.compileRouting(scope, target.Name, nil); err != nil {
+			return nil, err
+		}
+	}
 	w.group.addInsertion(scope, n)
 	if err := w.group.addInsertedParents(scope); err != nil {
 		return nil, err
@@ -69,6 +74,13 @@ func (l *Loader) Add(values []types.Value) error {
 	origins, err := n.evaluateRow(run, n.rows[0])
 	switch {
 	case err != nil:
+	case n.router != nil:
+		copy(n.getSlots(run.state, n.router.rowSlot), run.newRow)
+		run.rowCount++
+		err = n.router.insertRow(run.state, func(types.Value) error {
+			run.writtenCount++
+			return nil
+		})
 	case !n.searchesParentsInBatches():
 		err = run.write(rowChange{newRow: run.newRow, origins: origins, triggers: n.triggers})
 		if run.isRowSkipped { // Each row of the input has a number.
@@ -114,6 +126,11 @@ func (l *Loader) Finish() (rowCount int64, err error) {
 	}
 	if err := l.run.flush(); err != nil {
 		return 0, err
+	}
+	if l.insertion.router != nil {
+		if err := l.insertion.router.endMutation(l.run.state, nil); err != nil {
+			return 0, err
+		}
 	}
 	if l.insertion.triggers != nil {
 		if err := l.run.events.endStatement(l.insertion.triggers); err != nil {

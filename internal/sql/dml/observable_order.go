@@ -46,7 +46,8 @@ func (r *reference) canRemoveReference(other *reference) bool {
 // CommutesWith implements exec.Mutation for the mutations of w.
 func (w *writer) CommutesWith(mutation exec.Mutation) bool {
 	other := mutation.(interface{ getTarget() *writer }).getTarget()
-	return other != w && !w.group.runsStatements && !w.hasActionVisibleTo(other) && !other.hasActionVisibleTo(w)
+	isRouted := w.table.PartitionKey != nil || other.table.PartitionKey != nil
+	return other != w && !isRouted && !w.group.runsStatements && !w.hasActionVisibleTo(other) && !other.hasActionVisibleTo(w)
 }
 
 func (w *writer) getTarget() *writer { return w }

@@ -61,14 +61,20 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if m.triggers, err = w.compileTriggers(scope, schema.ParsePrivilege(command), listOrdinals(m.assignments)); err != nil {
 		return nil, err
 	}
-	mutation := &plan.Mutation{Operation: addStatementTriggers(m, m.triggers)}
+	var operation exec.Mutation = m
+	if source.Partition != nil {
+		if operation, err = m.compileRouting(scope, *source.Partition, command); err != nil {
+			return nil, err
+		}
+	}
+	mutation := &plan.Mutation{Operation: addStatementTriggers(operation, m.triggers)}
 	if mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList); err != nil {
 		return nil, err
 	}
 	if source.IsTargetRead() {
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
-	if len(m.assignments) > 0 && !m.triggers.needsExactRows() && !scope.IsDeniedByRowSecurity(w.table) {
+	if len(m.assignments) > 0 && !m.triggers.needsExactRows() && source.Partition == nil && !scope.IsDeniedByRowSecurity(w.table) {
 		if err := m.compileEscrow(scope, source, len(statement.FromClause) > 0, mutation.Returning); err != nil {
 			return nil, err
 		}
@@ -179,7 +185,9 @@ func (m *modification) Describe() exec.Description {
 	if len(m.assignments) > 0 {
 		description.Title = "Update on " + m.table.Name
 		lock := "exclusive, because the table has a trigger"
-		if m.escrow != nil {
+		if m.table.PartitionKey != nil {
+			lock = "exclusive, because the table is partitioned"
+		} else if m.escrow != nil {
 			lock, description.Inputs = m.escrow.DescribeLock(), append(m.escrow.ListInputs(), m.source.node)
 		}
 		description.Details = []string{"Lock: " + lock}

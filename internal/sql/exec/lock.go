@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
 )
 
 func formatLockPolicy(policy kv.LockPolicy) string {
@@ -23,8 +24,13 @@ type LockRows struct {
 	RowLimit Expr
 	// Recheck is not nil if Input's reads are untracked, and so restart nothing.
 	Recheck *Recheck
-	saved   SlotSet
+	// StoredRow, unless nil, replaces FirstSlot for the rows of a partitioned table.
+	StoredRow *StoredRowSlots
+	saved     SlotSet
 }
+
+// StoredRowSlots hold the primary key of a row, which the input of LockRows sets, and its locked value, as bytes.
+type StoredRowSlots struct{ Key, Row int }
 
 // Recheck replaces each candidate row by its locked version. The transaction then depends only on
 // the rows that it locks, so the workers of a SKIP LOCKED queue do not conflict.
@@ -51,6 +57,10 @@ func ListKeySlots(layout *table.Layout, firstSlot int) (slots []int) {
 }
 
 func (n *LockRows) Prepare(needed SlotSet) SlotSet {
+	if stored := n.StoredRow; stored != nil {
+		n.saved = n.Input.Prepare(needed.Subtract(SlotSet{stored.Row}).Union([]int{stored.Key}))
+		return n.saved.Union([]int{stored.Row})
+	}
 	var decoded SlotSet
 	if n.Recheck != nil {
 		decoded = NewSlotRange(n.FirstSlot, len(n.Layout.Table.Columns)).Intersect(needed)
@@ -119,7 +129,9 @@ func (it *lockIterator) loadRow(index int) (bool, error) {
 	if it.rows[index] == nil || s.ReadView != nil && s.ReadView.IsOverwritten(it.keys[index]) {
 		return false, nil
 	}
-	it.batch.restore(s, index)
+	if it.batch.restore(s, index); it.StoredRow != nil {
+		s.Slots[it.StoredRow.Row] = types.NewBytes(it.rows[index])
+	}
 	if recheck == nil {
 		return true, nil
 	}
@@ -142,7 +154,10 @@ func (it *lockIterator) lockBatch() error {
 	it.keys, it.keyBytes = it.keys[:0], it.keyBytes[:0]
 	row := it.s.Slots[it.FirstSlot:]
 	for i := range it.batch.rowCount {
-		it.batch.restore(it.s, i)
+		if it.batch.restore(it.s, i); it.StoredRow != nil {
+			it.keys = append(it.keys, it.s.Slots[it.StoredRow.Key].Bytes())
+			continue
+		}
 		home, err := it.Layout.GetHome(row)
 		if err != nil {
 			return err

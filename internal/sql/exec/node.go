@@ -90,6 +90,9 @@ func IsSingleRow(node Node) bool {
 }
 
 func (n *Values) Prepare(needed SlotSet) SlotSet {
+	if len(n.Rows) == 0 {
+		return nil
+	}
 	return NewSlotRange(n.FirstSlot, len(n.Rows[0])).Intersect(needed)
 }
 

@@ -29,7 +29,7 @@ type Access struct {
 	Table *schema.Table
 	// Privilege is SELECT, INSERT, UPDATE or DELETE.
 	Privilege string
-	// View, unless nil, is the view whose owner needs the privilege in place of the user.
+	// View, unless nil, is the view, or the partition itself, whose owner needs the privilege in place of the user.
 	View *schema.Table
 }
 

@@ -155,7 +155,7 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 	}
 	return fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)", chooseValue(index.Unique, "UNIQUE ", ""),
 		types.QuoteIdentifier(index.Name),
-		chooseValue(isPretty, s.getRelationName(table.OID), qualifyName(s.getNamespaceName(table), table.Name)),
+		chooseValue(table.PartitionKey != nil, "ONLY ", "")+chooseValue(isPretty, s.getRelationName(table.OID), qualifyName(s.getNamespaceName(table), table.Name)),
 		index.GetMethodName(), strings.Join(elements[:len(index.Columns)], ", ")) +
 		formatInclude(table, index) + formatNullsNotDistinct(index) + chooseValue(index.Predicate != "",
 		" WHERE "+s.formatExpression(index.Predicate, isPretty), "")

@@ -21,6 +21,7 @@ func init() {
 	defineLookupFunctions()
 	defineCommentFunctions()
 	defineHelperFunctions()
+	definePartitionFunctions()
 	defineAbsentObjectFunctions()
 }
 
@@ -45,6 +46,9 @@ func getOptional(arguments []types.Value, index int) types.Value {
 func defineDefinitionFunctions() {
 	for _, optional := range []string{"", ", bool"} {
 		defineInquiry("pg_get_expr(pg_node_tree, oid"+optional+") text", func(s snapshot, arguments []types.Value) any {
+			if text := arguments[0].Text(); text == defaultBound || strings.HasPrefix(text, boundPrefix) {
+				return text
+			}
 			return s.formatExpression(arguments[0].Text(), getOptional(arguments, 2).Bool())
 		})
 		defineInquiry("pg_get_constraintdef(oid"+optional+") text", func(s snapshot, arguments []types.Value) any {
@@ -202,7 +206,7 @@ func defineHelperFunctions() {
 // NULL is PostgreSQL's answer for an object that does not exist.
 func defineAbsentObjectFunctions() {
 	for _, signature := range []string{
-		"pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef " +
+		"pg_get_ruledef pg_get_statisticsobjdef " +
 			"pg_get_statisticsobjdef_columns(oid) text",
 		"pg_get_ruledef(oid, bool) text",
 		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible " +
@@ -215,6 +219,4 @@ func defineAbsentObjectFunctions() {
 	builtin.Define("pg_my_temp_schema() oid", builtin.ReturnConstant(types.NewInt(0)))
 	builtin.Define("pg_collation_is_visible(oid) bool", builtin.ReturnConstant(types.True))
 	builtin.Define("pg_tablespace_location(oid) text", builtin.ReturnConstant(types.NewString("")))
-	builtin.DefineSet("pg_partition_ancestors(regclass) table relid regclass",
-		func(*builtin.Context, []types.Value) ([]types.Value, error) { return nil, nil })
 }

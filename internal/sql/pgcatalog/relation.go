@@ -71,6 +71,7 @@ var rowSources = map[string]func(*rowSet){
 	"role_table_grants":   addTablePrivileges,
 	"column_column_usage": addColumnColumnUsage, "constraint_table_usage": addConstraintTableUsage,
 	"routines": addStandardRoutines, "parameters": addStandardParameters,
+	"pg_inherits": addInheritance, "pg_partitioned_table": addPartitionedTables,
 	"pg_trigger": addTriggers, "triggers": addStandardTriggers, "triggered_update_columns": addTriggeredUpdateColumns,
 	"view_table_usage": addViewTableUsage,
 

@@ -90,6 +90,9 @@ func (s snapshot) listConstraints(tables []*schema.Table) (constraints []constra
 			}
 		}
 		for _, check := range table.Checks {
+			if check.IsPartitionBound {
+				continue
+			}
 			constraints = append(constraints, constraint{
 				Constraint: check.Constraint, kind: checkConstraint, table: table, expression: check.Expression,
 			})

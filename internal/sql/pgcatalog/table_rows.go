@@ -36,10 +36,12 @@ func addClasses(s *rowSet) {
 			class.set("relam", heapMethodOID, "relreplident", table.GetReplicaIdentityCode(),
 				"relrowsecurity", table.RowSecurity.IsEnabled, "relforcerowsecurity", table.RowSecurity.IsForced)
 			class.set("reltuples", types.NewFloat(float64(float32(s.session.EstimateRowCount(table.OID)))))
+			setPartitioning(class, table)
 		}
 		for _, index := range indexes {
 			s.add("oid", index.OID, "relname", index.Name, "relnamespace", table.Namespace, "relowner", table.Owner,
-				"relkind", "i", "relam", chooseValue(index.IsInverted, ginMethodOID, btreeMethodOID),
+				"relkind", chooseValue(table.PartitionKey != nil, "I", "i"), "relispartition", index.Inherited != 0,
+				"relam", chooseValue(index.IsInverted, ginMethodOID, btreeMethodOID),
 				"relnatts", len(index.Columns)+len(index.Include))
 		}
 	}
@@ -94,7 +96,8 @@ func addAttributes(s *rowSet) {
 			addAttribute(table.OID, int(column.ID), column.Name, column.Type).set("attnotnull", column.NotNull,
 				"atthasdef", getDefaultExpression(*column) != "", "attidentity", column.Identity,
 				"attcollation", getColumnCollation(column),
-				"attgenerated", chooseValue(column.Generated != "", "s", ""), "attoptions", options)
+				"attgenerated", chooseValue(column.Generated != "", "s", ""), "attoptions", options,
+				"attislocal", table.PartitionBound == nil, "attinhcount", chooseValue(table.PartitionBound == nil, 0, 1))
 			options = nil
 		}
 		for _, index := range listVisibleIndexes(table) {
@@ -162,7 +165,7 @@ func addConstraints(s *rowSet) {
 			"conrelid", c.table.OID, "convalidated", !c.NotValid, "connoinherit", c.kind != checkConstraint,
 			"conkey", c.Columns, "conbin", nullIfEmpty(c.expression), "confupdtype", " ", "confdeltype", " ",
 			"confmatchtype", " ")
-		if c.index != nil {
+		if s.setInheritance(added, c); c.index != nil {
 			added.set("conindid", c.index.OID)
 		}
 		if key := c.foreignKey; key != nil {

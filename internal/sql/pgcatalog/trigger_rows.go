@@ -35,7 +35,7 @@ func addTriggers(s *rowSet) {
 		for _, argument := range t.Arguments {
 			arguments += argument + "\x00"
 		}
-		added := s.add("oid", t.OID, "tgrelid", table.OID, "tgname", t.Name, "tgfoid", getTriggerFunctionOID(t), "tgtype", t.GetType(),
+		added := s.add("oid", t.OID, "tgrelid", table.OID, "tgparentid", t.Inherited, "tgname", t.Name, "tgfoid", getTriggerFunctionOID(t), "tgtype", t.GetType(),
 			"tgenabled", t.Mode[0], "tgnargs", len(t.Arguments), "tgattr", toVector(t.Columns), "tgargs", arguments,
 			"tgqual", nullIfEmpty(t.Condition), "tgoldtable", nullIfEmpty(t.OldTable), "tgnewtable", nullIfEmpty(t.NewTable))
 		if c := t.Constraint; c != nil {

@@ -7,7 +7,7 @@ var systemViews = []struct{ name, query string }{
 	{"pg_catalog.pg_tables",
 		`SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
 		NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers,
-		relrowsecurity AS rowsecurity` + classesWithNamespaces + `WHERE relkind = 'r'`},
+		relrowsecurity AS rowsecurity` + classesWithNamespaces + `WHERE relkind IN ('r', 'p')`},
 	{"pg_catalog.pg_views", `SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
 		pg_get_viewdef(c.oid) AS definition` + classesWithNamespaces + `WHERE relkind = 'v'`},
 	{"pg_catalog.pg_indexes", `SELECT nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,

@@ -213,6 +213,11 @@ func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (from
 	if s.IsDeniedByRowSecurity(relation) {
 		return fromItem{newGraph(s.newDeniedSource(source), source.slots, dependencies{}), []*rangeItem{item}}, source
 	}
+	if relation.PartitionKey != nil && name.Inh {
+		partitioned := s.newPartitionedSource(source)
+		item.systemColumns = []column{{name: "tableoid", value: newNamedRef(types.Oid, partitioned.oidSlot, "tableoid")}}
+		return fromItem{newGraph(partitioned, partitioned.listSlots(), dependencies{}), []*rangeItem{item}}, source
+	}
 	return fromItem{newGraph(source, source.slots, dependencies{}), []*rangeItem{item}}, source
 }
 

@@ -84,6 +84,8 @@ func visitSourceTables(from source, isNullable bool, visit func(table *tableSour
 	switch source := from.(type) {
 	case *tableSource:
 		visit(source, isNullable)
+	case *partitionedSource:
+		visit(source.table, isNullable)
 	case deniedSource:
 		visit(source.table, isNullable)
 	case *joinGraph:

@@ -101,6 +101,9 @@ func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema
 // RequirePrivilege records that the statement needs privilege on relation.
 func (s *Scope) RequirePrivilege(relation *schema.Table, privilege string) {
 	access := exec.Access{Table: relation, Privilege: privilege, View: s.view}
+	if relation == s.partition {
+		access.View = relation
+	}
 	if !slices.Contains(s.statement.Accesses, access) {
 		s.statement.Accesses = append(s.statement.Accesses, access)
 	}
@@ -121,7 +124,8 @@ func (s *Scope) AddRowAt(relation *schema.Table, alias string, firstSlot int) {
 // AddSystemColumn gives the latest row of s a column that * omits. The caller fills its slot.
 func (s *Scope) AddSystemColumn(name string, t types.Type) (slot int) {
 	slot = s.allocateSlots(1)
-	s.items[len(s.items)-1].systemColumn = column{name: name, value: newNamedRef(t, slot, name)}
+	item := s.items[len(s.items)-1]
+	item.systemColumns = append(item.systemColumns, column{name: name, value: newNamedRef(t, slot, name)})
 	return slot
 }
 
@@ -196,6 +200,8 @@ type Source struct {
 	// Conjuncts are the terms of WHERE. A term that became a join is represented by a subquery
 	// that must not be evaluated.
 	Conjuncts []exec.Expr
+	// Partition is set if the rows come from the target's partitions. Plan's operator then sets those slots instead.
+	Partition *PartitionSlots
 
 	compiler *compiler
 	target   *tableSource
@@ -225,7 +231,12 @@ func (s *Scope) BindSource(
 				return exec.NewColumnRef(target.Columns[slot-source.firstSlot].Type, slot)
 			})
 		}
-		s.source = &Source{source.firstSlot, conjuncts, s.compiler, source, q}
+		s.source = &Source{source.firstSlot, conjuncts, nil, s.compiler, source, q}
+		if partitioned, ok := bound.graph.relations[0].source.(*partitionedSource); ok {
+			if s.source.Partition = (&PartitionSlots{*source.storedRow, partitioned.oidSlot}); len(from) > 0 {
+				q.distinctKeys = []exec.Expr{exec.NewColumnRef(types.Bytea, source.storedRow.Key)}
+			}
+		}
 		return s.source
 	})
 }
@@ -244,7 +255,11 @@ func (s *Source) Plan() (exec.Node, error) {
 	return catchError(func() exec.Node {
 		node := s.query.plan(s.compiler, request{}).node
 		projected := mapSlice(s.query.outputProjections, func(a exec.Assignment) int { return a.Slot })
-		node.Prepare(s.target.slots.Union(s.compiler.references).Union(projected))
+		needed := s.target.slots
+		if p := s.Partition; p != nil {
+			needed = exec.SlotSet{}.Union([]int{p.Table, p.Key, p.Row})
+		}
+		node.Prepare(needed.Union(s.compiler.references).Union(projected))
 		return node
 	})
 }

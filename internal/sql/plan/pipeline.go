@@ -49,7 +49,7 @@ func (q *query) plan(c *compiler, requested request) path {
 	result := p.selectRows()
 	for _, table := range q.listLockedTables(result) {
 		result.node = &exec.LockRows{Input: result.node, Layout: table.layout, FirstSlot: table.firstSlot,
-			Policy: table.lock, RowLimit: p.rowLimit, Recheck: table.recheck}
+			Policy: table.lock, RowLimit: p.rowLimit, Recheck: table.recheck, StoredRow: table.storedRow}
 	}
 	if q.limit != nil || q.offset != nil {
 		result = p.planLimit(result)

@@ -29,6 +29,8 @@ type Scope struct {
 	// view is the innermost stored view that is being expanded.
 	view      *schema.Table
 	viewDepth int
+	// partition is the argument of NewPartitionScope.
+	partition *schema.Table
 
 	// source, unless nil, is the UPDATE whose SET list s compiles.
 	source *Source
@@ -73,8 +75,8 @@ type rangeItem struct {
 	columns  []column
 	// tableOID is the value of the system column tableoid, or 0 if the item is no table.
 	tableOID uint32
-	// systemColumn is set by AddSystemColumn.
-	systemColumn column
+	// systemColumns are those that * omits, apart from a constant tableoid.
+	systemColumns []column
 	// needsQualifier marks an input of a join, whose columns the join's own item offers.
 	needsQualifier bool
 	// fieldNames are the column names of a table or view, which its whole row keeps under column aliases.
@@ -214,8 +216,10 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 			found = &item.columns[i]
 		}
 	}
-	if found == nil && len(items) == 1 && items[0].systemColumn.value != nil && items[0].systemColumn.name == name {
-		return &items[0].systemColumn
+	if found == nil && len(items) == 1 {
+		if index := slices.IndexFunc(items[0].systemColumns, func(c column) bool { return c.name == name }); index >= 0 {
+			return &items[0].systemColumns[index]
+		}
 	}
 	if found == nil && name == "tableoid" && len(items) == 1 && items[0].tableOID != 0 {
 		return &column{

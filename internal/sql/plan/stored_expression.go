@@ -38,6 +38,11 @@ func (s *Scope) CompileStoredValue(text string, t types.Type, columnName string)
 	})
 }
 
+// CompileStoredExpression compiles the text of a partition key.
+func (s *Scope) CompileStoredExpression(text string) (exec.Expr, error) {
+	return s.compileStored(text, types.Unknown, (*Scope).CompileExpression)
+}
+
 // PinDateOrder makes s read date literals as MDY until the call of restore. It is for the expressions of indexes and
 // generated columns: only release 0.1.0, which had no DMY, stored a literal there that depends on DateStyle.
 func (s *Scope) PinDateOrder() (restore func()) {

@@ -23,6 +23,8 @@ type tableSource struct {
 	lock      kv.LockPolicy
 	// recheck is set if the table is the only relation of a SKIP LOCKED query.
 	recheck *exec.Recheck
+	// storedRow is set for a partitioned table that is read with its partitions.
+	storedRow *exec.StoredRowSlots
 	// indexes are the ordered ones. The keys of invertedIndexes are their declared columns.
 	indexes, invertedIndexes []boundIndex
 	// region is the region column, or nil.

@@ -48,7 +48,10 @@ type Table struct {
 	ForeignKeys []ForeignKey `json:",omitempty"`
 	// Triggers is ordered by name.
 	Triggers []*Trigger `json:",omitempty"`
-	Locality Locality   `json:",omitzero"`
+	// PartitionKey is set for a partitioned table, and PartitionBound for a partition.
+	PartitionKey   *PartitionKey   `json:",omitempty"`
+	PartitionBound *PartitionBound `json:",omitempty"`
+	Locality       Locality        `json:",omitzero"`
 	// Parameters are the storage parameters as the user wrote them: pg_class.reloptions.
 	Parameters []Parameter `json:",omitempty"`
 	// Dependencies are the relations that a view's query or a table's defaults name.
@@ -147,6 +150,8 @@ type Index struct {
 	// ConstraintOID is set if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
 	ConstraintOID     OID  `json:",omitempty"`
 	IsReplicaIdentity bool `json:",omitempty"`
+	// Inherited, in a partition, is the index of its parent that this one stands for, or zero.
+	Inherited OID `json:",omitempty"`
 	// Hidden marks the primary index of a table without a primary key.
 	Hidden            bool   `json:",omitempty"`
 	Comment           string `json:",omitempty"`
@@ -170,6 +175,8 @@ type Constraint struct {
 	Name string
 	// Columns are the constrained columns: pg_constraint.conkey.
 	Columns []kv.ColumnID
+	// Inherited is as in Index.
+	Inherited OID `json:",omitempty"`
 	// NotValid means that rows older than the constraint may violate it.
 	NotValid bool   `json:",omitempty"`
 	Comment  string `json:",omitempty"`
@@ -179,6 +186,8 @@ type Constraint struct {
 type Check struct {
 	Constraint
 	Expression string
+	// IsPartitionBound marks the check of a partition's bounds, which has no name and is in no catalog.
+	IsPartitionBound bool `json:",omitempty"`
 }
 
 // Action is a referential action, as in pg_constraint.confdeltype.

@@ -38,6 +38,8 @@ type Trigger struct {
 	// OldTable and NewTable are the names of the transition tables, or empty.
 	OldTable, NewTable string `json:",omitempty"`
 	Comment            string `json:",omitempty"`
+	// Inherited is as in Index.
+	Inherited OID `json:",omitempty"`
 	// Constraint is nil except for a constraint trigger.
 	Constraint *TriggerConstraint `json:",omitempty"`
 	// Program caches the parsed function for package routine.

@@ -158,6 +158,10 @@ var Definitions = []Definition{
 
 	// Read-only settings. Session.GetSetting computes those without a default.
 	{Name: "data_directory_mode", DefaultValue: "0700"},
+	{Name: "autovacuum", DefaultValue: "off"}, // Nothing needs it. Monitors read its parameters anyway.
+	{Name: "autovacuum_naptime", DefaultValue: "1min"},
+	{Name: "autovacuum_vacuum_scale_factor", DefaultValue: "0.2"},
+	{Name: "autovacuum_vacuum_threshold", DefaultValue: "50"},
 	{Name: "in_hot_standby", DefaultValue: "off", IsReported: true},
 	{Name: "integer_datetimes", DefaultValue: "on", IsReported: true},
 	{Name: "is_superuser", IsReported: true},

@@ -102,7 +102,9 @@ func (l *tableLockSet) addWrite(relation *schema.Table, command schema.Privilege
 // ListInsertLocks returns the locks of an insert into relation.
 func ListInsertLocks(catalog *schema.Catalog, relation *schema.Table) []sessionlock.Lock {
 	set := newTableLockSet(catalog)
-	set.addWrite(relation, schema.Insert)
+	for _, target := range append(catalog.ListDescendants(relation), relation) {
+		set.addWrite(target, schema.Insert)
+	}
 	return set.locks
 }
 

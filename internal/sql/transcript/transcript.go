@@ -30,7 +30,7 @@ const (
 	// shownStatementCount is the number of statements that a failure of CompareWithPostgres prints before the failed one.
 	shownStatementCount = 4
 	// localityMacro ends a CREATE TABLE that has an integer column id. It adds a region column that
-	// spreads the rows over three regions, and the locality under test.
+	// spreads the rows over three regions, and the locality under test. PARTITION BY may follow it.
 	localityMacro = "$LOCALITY"
 	// parentRegionMacro is localityMacro for a table whose rows take their region from the foreign key in column p.
 	parentRegionMacro = "$PARENT_LOCALITY"
@@ -167,6 +167,9 @@ func runScript(t *testing.T, connection *pgx.Conn, path, localityClause string, 
 }
 
 func expandMacros(statement, localityClause string) string {
+	if definition, key, isPartitioned := strings.Cut(statement, localityMacro+" PARTITION BY"); isPartitioned {
+		return definition + regionColumn + "PARTITION BY" + key + " " + localityClause
+	}
 	childClause := strings.Replace(localityClause, "region_column", "region_from = 'p', region_column", 1)
 	statement = strings.ReplaceAll(statement, parentRegionMacro, ", region text DEFAULT 'us-west') "+childClause)
 	return strings.ReplaceAll(statement, localityMacro, regionColumn+localityClause)

@@ -5,8 +5,8 @@ CREATE VIEW v AS SELECT id FROM t;
 --> CREATE VIEW
 CREATE TEMPORARY TABLE bad ();
 --> ERROR 0A000: a temporary table is not supported
-CREATE TABLE bad (id int) PARTITION BY RANGE (id);
---> ERROR 0A000: table partitioning is not supported
+CREATE TABLE bad (id int) PARTITION BY HASH (id);
+--> ERROR 0A000: hash partitioning is not supported
 CREATE TABLE bad () INHERITS (t);
 --> ERROR 0A000: INHERITS is not supported
 CREATE TABLE bad (id int UNIQUE DEFERRABLE INITIALLY DEFERRED);

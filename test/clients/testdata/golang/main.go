@@ -8,7 +8,7 @@ import (
 )
 
 func main() {
-	jobs := map[string]func(url string){"pgx": runPgx, "gorm": runGorm, "migrate": runMigrate}
+	jobs := map[string]func(url string){"pgx": runPgx, "gorm": runGorm, "migrate": runMigrate, "river": runRiver, "ent": runEnt}
 	jobs[os.Args[1]](os.Getenv("DATABASE_URL"))
 }
 
