@@ -82,14 +82,16 @@ func TestPgDumpRestoresInBothDirections(t *testing.T) {
 }
 
 func TestGoClients(t *testing.T) {
-	for _, client := range []string{"pgx", "gorm", "migrate", "river", "ent"} {
+	for _, client := range []string{"pgx", "gorm", "migrate"} {
 		t.Run(client, func(t *testing.T) {
-			compareServers(t, client, func(d database) string {
-				// GORM creates indexes in map order.
-				return strings.Join(slices.Sorted(strings.Lines(d.runProgram("go", "run", "-C", getTestdataPath(t, "golang"), ".", client))), "")
-			})
+			compareServers(t, client, func(d database) string { return d.runGoClient(client) })
 		})
 	}
+}
+
+// runGoClient sorts the lines, because GORM creates indexes in map order, and River's jobs end in any order.
+func (d database) runGoClient(name string) string {
+	return strings.Join(slices.Sorted(strings.Lines(d.runProgram("go", "run", "-C", getTestdataPath(d.t, "golang"), ".", name))), "")
 }
 
 func TestPythonClients(t *testing.T) {

@@ -6,6 +6,7 @@ package clients
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log"
 	"net/url"
@@ -28,7 +29,10 @@ const topology = `{"primary_region": "us-east", "regions": ["us-east", "us-west"
 // both servers is root.
 var clusterURL, postgresURL string
 
+var usesFiveRegions = flag.Bool("five-regions", false, "use the simulator's default topology, 80 to 240 ms apart")
+
 func TestMain(m *testing.M) {
+	flag.Parse()
 	if err := runWithServers(context.Background(), m); err != nil {
 		log.Fatal(err)
 	}
@@ -71,6 +75,9 @@ func startCluster(ctx context.Context, directory string) (_ *localcluster.Cluste
 	options.Binary, options.NodesPerRegion, options.TieToParent = filepath.Join(directory, "regionsql"), 1, true
 	if output, err := exec.Command("go", "build", "-o", options.Binary, "regionsql/cmd/regionsql").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building regionsql: %w\n%s", err, output)
+	}
+	if *usesFiveRegions {
+		return localcluster.Start(ctx, options)
 	}
 	topologyPath := filepath.Join(directory, "topology.json")
 	if err := os.WriteFile(topologyPath, []byte(topology), 0o644); err != nil {

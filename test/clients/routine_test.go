@@ -3,7 +3,9 @@
 package clients
 
 import (
+	"flag"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -30,12 +32,19 @@ func TestDumpKeepsRoutinesTriggersAndPartitions(t *testing.T) {
 	}
 }
 
+var applicationNames = flag.String("applications", "graphile_worker,pg_boss,mikro_orm,ent",
+	"applications of TestApplications; dbos and river have long migrations")
+
 // Each application installs its schema, and does its main task.
-func TestNodeApplications(t *testing.T) {
-	for _, name := range []string{"graphile_worker", "pg_boss", "dbos", "mikro_orm"} {
+func TestApplications(t *testing.T) {
+	for name := range strings.SplitSeq(*applicationNames, ",") {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			compareServers(t, name, func(d database) string { return d.runProgram("node", getTestdataPath(t, "node/"+name+"_job.mjs")) })
+			compareServers(t, name, func(d database) string {
+				if name == "river" || name == "ent" {
+					return d.runGoClient(name)
+				}
+				return d.runProgram("node", getTestdataPath(t, "node/"+name+"_job.mjs"))
+			})
 		})
 	}
 }

@@ -107,8 +107,10 @@ func (s *selection) selectTables() {
 		if relation == nil || relation.Kind != schema.TableKind {
 			fail(pgerrcode.UndefinedTable, `the backup has no table %s in the database "%s"`, name, database.Name)
 		}
-		for _, selected := range append(s.source.ListOwnedSequences(relation.OID), relation) {
-			s.added[selected.OID], s.moved[selected.OID] = schema.Clone(selected), s.Selection.Into != ""
+		for _, owner := range append(s.source.ListDescendants(relation), relation) {
+			for _, selected := range append(s.source.ListOwnedSequences(owner.OID), owner) {
+				s.added[selected.OID], s.moved[selected.OID] = schema.Clone(selected), s.Selection.Into != ""
+			}
 		}
 	}
 }
@@ -116,6 +118,13 @@ func (s *selection) selectTables() {
 // detachRelation removes what ties relation to tables that are not restored with it, and its storage.
 func (s *selection) detachRelation(relation *schema.Table) {
 	name := s.source.GetFullName(relation)
+	if bound := relation.PartitionBound; bound != nil && s.added[bound.Parent] == nil {
+		if relation.PartitionKey != nil {
+			pgerror.Raise(pgerror.Unsupported("restoring the partitioned partition %s without its parent", name))
+		}
+		relation.DetachFromParent()
+		s.warnings = append(s.warnings, fmt.Sprintf("Restored as a separate table: the partition %s.", name))
+	}
 	relation.ForeignKeys = slices.DeleteFunc(relation.ForeignKeys, func(key schema.ForeignKey) bool {
 		if s.added[key.Parent] == nil {
 			s.warnings = append(s.warnings, fmt.Sprintf(`Not restored: the foreign key "%s" of %s, because %s is not restored with it.`,

@@ -114,3 +114,21 @@ func TestFunctionsTriggersTypesAndPublicationsSurviveAWholeRestore(t *testing.T)
 		}
 	})
 }
+
+func TestPartitionsAreRestoredWithTheirParentOrAsTables(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, connection, `CREATE TABLE log (day int PRIMARY KEY, note text) PARTITION BY RANGE (day);
+			CREATE TABLE early PARTITION OF log FOR VALUES FROM (0) TO (10); CREATE TABLE late PARTITION OF log DEFAULT;
+			CREATE FUNCTION annotate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := TG_TABLE_SCHEMA; RETURN NEW; END';
+			CREATE TRIGGER annotate BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION annotate();
+			INSERT INTO log VALUES (1), (20); CREATE SCHEMA whole; CREATE SCHEMA part`)
+		testutil.RequireNoError(t, backUpTo(t, connection, location))
+		for into, name := range map[string]string{"whole": "log", "part": "early"} {
+			testutil.RequireNoError(t, restoreFrom(t, connection, location, &jobspb.Selection{Database: "defaultdb", Tables: []string{name}, Into: into}))
+		}
+		servertest.Execute(t, connection, "DROP TABLE log; INSERT INTO whole.log VALUES (2); INSERT INTO part.early VALUES (50)")
+		expectTrue(t, connection, "SELECT array_agg(note ORDER BY day) = '{public,whole,public}' FROM whole.log")
+		expectTrue(t, connection, "SELECT array_agg(note ORDER BY day) = '{public,NULL}' FROM part.early")
+	})
+}

@@ -257,19 +257,12 @@ func (s *statement) removeFromParent(parent *schema.Table, partition schema.OID)
 	})
 }
 
-// detachPartition leaves partition the indexes and constraints that it has inherited, but not the triggers.
 func (s *statement) detachPartition(parent, partition *schema.Table) {
 	if partition.PartitionBound == nil || partition.PartitionBound.Parent != parent.OID {
 		fail(pgerrcode.UndefinedTable, `relation "%s" is not a partition of relation "%s"`, partition.Name, parent.Name)
 	}
 	s.removeFromParent(parent, partition.OID)
-	updateDescriptor(s, partition, func(t *schema.Table) {
-		t.PartitionBound, t.Checks = nil, slices.DeleteFunc(t.Checks, func(c schema.Check) bool { return c.IsPartitionBound })
-		t.Triggers = slices.DeleteFunc(t.Triggers, func(trigger *schema.Trigger) bool { return trigger.Inherited != 0 })
-		for _, inherited := range listInheritedOIDs(t) {
-			*inherited = 0
-		}
-	})
+	updateDescriptor(s, partition, (*schema.Table).DetachFromParent)
 }
 
 // attachIndex implements ALTER INDEX ... ATTACH PARTITION.

@@ -24,6 +24,7 @@ func (s *statement) propagateToPartitions() {
 			}
 		}
 	}
+	s.checkPublishedPartitions()
 	changed := s.editor.ListChanged()
 	for _, oid := range changed {
 		original, edited := s.base.GetTable(oid), s.editor.GetTable(oid)
@@ -40,7 +41,7 @@ func (s *statement) propagateToPartitions() {
 // checkStillInherits rejects the changes of a partition that only its parent can make.
 func (s *statement) checkStillInherits(original, edited *schema.Table) {
 	countInherited := func(t *schema.Table) int {
-		return len(slices.DeleteFunc(listInheritedOIDs(t), func(oid *schema.OID) bool { return *oid == 0 }))
+		return len(slices.DeleteFunc(t.ListInheritedOIDs(), func(oid *schema.OID) bool { return *oid == 0 }))
 	}
 	if countInherited(edited) < countInherited(original) {
 		fail(pgerrcode.InvalidTableDefinition, `cannot drop an inherited index, constraint or trigger of relation "%s"`, edited.Name)
@@ -48,22 +49,6 @@ func (s *statement) checkStillInherits(original, edited *schema.Table) {
 	if s.Statement.GetAlterTableStmt() != nil || s.Statement.GetRenameStmt().GetSubname() != "" {
 		checkPartitionColumns(s.editor.GetTable(edited.PartitionBound.Parent), edited)
 	}
-}
-
-func listInheritedOIDs(t *schema.Table) (oids []*schema.OID) {
-	for i := range t.Indexes {
-		oids = append(oids, &t.Indexes[i].Inherited)
-	}
-	for i := range t.Checks {
-		oids = append(oids, &t.Checks[i].Inherited)
-	}
-	for i := range t.ForeignKeys {
-		oids = append(oids, &t.ForeignKeys[i].Inherited)
-	}
-	for _, trigger := range t.Triggers {
-		oids = append(oids, &trigger.Inherited)
-	}
-	return oids
 }
 
 // hasOnlyKeyword reports whether the statement names its table with ONLY.
@@ -334,5 +319,19 @@ func (s *statement) runPartitionWork() {
 	for _, s.rowWork = range s.partitionWork {
 		s.runRowWork()
 		s.recordFill()
+	}
+}
+
+// checkPublishedPartitions rejects a publication that would have to present the changes of a partition as its parent's.
+func (s *statement) checkPublishedPartitions() {
+	for _, publication := range s.editor.ListPublications(s.resolver.Database) {
+		if !publication.UsesPartitionRoot {
+			continue
+		}
+		for _, relation := range s.editor.ListTables(publication.Database) {
+			_, isPublished := publication.FindEntry(relation)
+			rejectIf(isPublished && relation.PartitionBound != nil && relation.FindPublicationEntry(publication.OID) < 0,
+				"publish_via_partition_root with a partitioned table")
+		}
 	}
 }

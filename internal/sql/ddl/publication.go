@@ -169,6 +169,7 @@ func (s *statement) addPublishedTable(publication *schema.Publication, object *p
 	if member.Kind != schema.TableKind {
 		fail(pgerrcode.InvalidParameterValue, `cannot add relation "%s" to publication`, member.Name)
 	}
+	rejectIf(member.PartitionKey != nil, "a partitioned table in a publication, instead of its partitions or its schema,")
 	if index := member.FindPublicationEntry(publication.OID); index >= 0 {
 		existing := member.Publications[index]
 		if !isAdded[member.OID] || existing.Filter != "" || existing.Columns != nil || object.WhereClause != nil || object.Columns != nil {

@@ -282,7 +282,7 @@ type routedModification struct {
 	slots  plan.PartitionSlots
 }
 
-func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlots, command string) (exec.Mutation, error) {
+func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlots, command string, operation schema.Operations) (exec.Mutation, error) {
 	r, err := newRouter(scope, m.writer, command)
 	if err != nil {
 		return nil, err
@@ -296,7 +296,9 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 		}
 	}
 	for _, l := range r.leaves {
-		if isUpdate {
+		if err := checkReplicaIdentity(scope.Environment.Catalog, l.table, operation); err != nil {
+			return nil, err
+		} else if isUpdate {
 			if l.updateTriggers, err = l.compileTriggers(scope, schema.Update, listOrdinals(l.assignments)); err == nil {
 				err = l.addReferences(scope, false, listOrdinals(l.assignments))
 			}

@@ -32,7 +32,8 @@ type triggerSet struct {
 	event   schema.Privileges
 	rowType types.Type
 	// ordinals has that of each field of rowType.
-	ordinals []int
+	ordinals       []int
+	assignedFields []int
 
 	beforeRow, beforeStatement, afterStatement []*trigger
 	// earlyAfterRow precede the events of the foreign keys, and lateAfterRow follow them.
@@ -74,6 +75,9 @@ func (w *writer) compileTriggers(scope *plan.Scope, event schema.Privileges, ord
 	}
 	set := &triggerSet{writer: w, event: event, rowType: scope.Environment.Catalog.GetRowType(w.table), hasStatementState: hasStatementState}
 	for ordinal, column := range w.table.Columns {
+		if slices.Contains(ordinals, ordinal) {
+			set.assignedFields = append(set.assignedFields, len(set.ordinals))
+		}
 		if !column.Hidden {
 			set.ordinals = append(set.ordinals, ordinal)
 		}
@@ -162,7 +166,9 @@ func (w *rowWriter) runBeforeTriggers(change *rowChange) error {
 		} else if !isEnabled {
 			continue
 		}
-		result, err := t.fire(s.Context, exec.TriggerCall{Event: set.event, Old: set.newRecord(change.oldRow), New: set.newRecord(change.newRow)})
+		result, err := t.fire(s.Context, exec.TriggerCall{
+			Event: set.event, Old: set.newRecord(change.oldRow), New: set.newRecord(change.newRow), AssignedFields: set.assignedFields,
+		})
 		if w.isRowSkipped = result.IsNull(); err != nil || w.isRowSkipped {
 			return err
 		} else if change.newRow != nil {

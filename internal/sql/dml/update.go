@@ -61,13 +61,13 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if m.triggers, err = w.compileTriggers(scope, schema.ParsePrivilege(command), listOrdinals(m.assignments)); err != nil {
 		return nil, err
 	}
-	var operation exec.Mutation = m
+	var runner exec.Mutation = m
 	if source.Partition != nil {
-		if operation, err = m.compileRouting(scope, *source.Partition, command); err != nil {
+		if runner, err = m.compileRouting(scope, *source.Partition, command, operation); err != nil {
 			return nil, err
 		}
 	}
-	mutation := &plan.Mutation{Operation: addStatementTriggers(operation, m.triggers)}
+	mutation := &plan.Mutation{Operation: addStatementTriggers(runner, m.triggers)}
 	if mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList); err != nil {
 		return nil, err
 	}

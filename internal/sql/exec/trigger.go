@@ -11,6 +11,8 @@ type TriggerCall struct {
 	Event schema.Privileges
 	// Old and New are records of the table's row type, or NULL. Nothing modifies their values.
 	Old, New types.Value
+	// AssignedFields, for a BEFORE trigger, are those of New that an UPDATE assigns.
+	AssignedFields []int
 	// Transition is nil unless the trigger has transition tables.
 	Transition *TransitionTables
 }

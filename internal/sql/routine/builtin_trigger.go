@@ -2,6 +2,8 @@ package routine
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -15,6 +17,7 @@ import (
 // builtinTriggers links each built-in trigger function. None runs a statement.
 var builtinTriggers = map[string]func(*schema.Table, *schema.Trigger, types.Type) exec.TriggerFunction{
 	"suppress_redundant_updates_trigger": linkUpdateSuppression,
+	"tsvector_update_trigger":            linkVectorUpdate, "tsvector_update_trigger_column": linkVectorUpdate,
 }
 
 func init() {
@@ -42,5 +45,47 @@ func linkUpdateSuppression(_ *schema.Table, trigger *schema.Trigger, rowType typ
 			return types.Null, nil
 		}
 		return call.New, nil
+	}
+}
+
+// linkVectorUpdate takes the arguments vector column, configuration or its column, and text columns.
+func linkVectorUpdate(_ *schema.Table, trigger *schema.Trigger, rowType types.Type) exec.TriggerFunction {
+	findArgument := func(name, noun string, matches func(types.Type) bool) int {
+		index := findField(rowType, name)
+		if index < 0 {
+			fail(pgerrcode.UndefinedColumn, `column "%s" does not exist`, name)
+		} else if !matches(rowType.Record.Fields[index].Type.Base()) {
+			fail(pgerrcode.DatatypeMismatch, `column "%s" is not of %s type`, name, noun)
+		}
+		return index
+	}
+	isText := func(t types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
+	return func(c *exec.Context, call exec.TriggerCall) (_ types.Value, err error) {
+		defer pgerror.RecoverRaised(&err)
+		if call.New.IsNull() || !trigger.IsBefore || len(trigger.Arguments) < 3 {
+			return types.Null, newProtocolError(trigger.BuiltinFunction, "must be called before insert or update, for each row, with three or more arguments")
+		}
+		values, names := slices.Clone(call.New.Record().Values), trigger.Arguments
+		target := findArgument(names[0], "tsvector", types.TSVector.Is)
+		var config types.Value
+		if strings.HasSuffix(trigger.BuiltinFunction, "_column") {
+			if config = values[findArgument(names[1], "regconfig", types.RegConfig.Is)]; config.IsNull() {
+				fail(pgerrcode.NullValueNotAllowedDataException, `configuration column "%s" must not be null`, names[1])
+			}
+		} else if config = pgerror.Must(types.ParseText(&c.Env, types.RegConfig, names[1])); !strings.Contains(names[1], ".") {
+			fail(pgerrcode.InvalidParameterValue, `text search configuration name "%s" must be schema-qualified`, names[1])
+		}
+		var texts []string
+		isAssigned := call.Event == schema.Insert
+		for _, name := range names[2:] {
+			index := findArgument(name, "a character", isText)
+			if isAssigned = isAssigned || slices.Contains(call.AssignedFields, index); !values[index].IsNull() {
+				texts = append(texts, values[index].Text())
+			}
+		}
+		if isAssigned {
+			values[target] = types.NewTextVector(c.NewConverter(config).BuildVector(strings.Join(texts, " ")))
+		}
+		return newRecord(rowType, values), nil
 	}
 }

@@ -1,5 +1,7 @@
 package schema
 
+import "slices"
+
 // A partitioned table stores no rows: its indexes stay empty. Each partition is a table with the same visible columns,
 // in any order, and with a check that has IsPartitionBound. This is unrelated to kv.Partition.
 
@@ -63,4 +65,30 @@ func (t *Table) MapColumns(other *Table) []int {
 		}
 	}
 	return ordinals
+}
+
+// DetachFromParent leaves t the indexes and constraints that it has inherited, but not the triggers.
+func (t *Table) DetachFromParent() {
+	t.PartitionBound, t.Checks = nil, slices.DeleteFunc(t.Checks, func(c Check) bool { return c.IsPartitionBound })
+	t.Triggers = slices.DeleteFunc(t.Triggers, func(trigger *Trigger) bool { return trigger.Inherited != 0 })
+	for _, inherited := range t.ListInheritedOIDs() {
+		*inherited = 0
+	}
+}
+
+// ListInheritedOIDs returns the field Inherited of each index, constraint and trigger.
+func (t *Table) ListInheritedOIDs() (oids []*OID) {
+	for i := range t.Indexes {
+		oids = append(oids, &t.Indexes[i].Inherited)
+	}
+	for i := range t.Checks {
+		oids = append(oids, &t.Checks[i].Inherited)
+	}
+	for i := range t.ForeignKeys {
+		oids = append(oids, &t.ForeignKeys[i].Inherited)
+	}
+	for _, trigger := range t.Triggers {
+		oids = append(oids, &trigger.Inherited)
+	}
+	return oids
 }

@@ -25,7 +25,7 @@ type Publication struct {
 	Operations   Operations
 	HasAllTables bool                 `json:",omitempty"`
 	Namespaces   []PublishedNamespace `json:",omitempty"`
-	// UsesPartitionRoot is only reported, since no table has partitions.
+	// UsesPartitionRoot is only reported: such a publication cannot have a partitioned table.
 	UsesPartitionRoot bool `json:",omitempty"`
 }
 
@@ -51,7 +51,7 @@ func (p *Publication) HasNamespace(namespace OID) bool {
 // FindEntry returns what p publishes of a table of its database.
 func (p *Publication) FindEntry(table *Table) (entry PublicationEntry, isPublished bool) {
 	index := table.FindPublicationEntry(p.OID)
-	if isWhole := p.HasAllTables || p.HasNamespace(table.Namespace); table.Kind != TableKind || !isWhole && index < 0 {
+	if isWhole := p.HasAllTables || p.HasNamespace(table.Namespace); table.Kind != TableKind || table.PartitionKey != nil || !isWhole && index < 0 {
 		return entry, false
 	} else if !isWhole {
 		entry = table.Publications[index]

@@ -32,7 +32,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
 	{"TestScripts/catalog.sql", "has_function_privilege pg_get_functiondef"},
-	{"TestScripts/triggers.sql", "pg_trigger_depth suppress_redundant_updates_trigger"},
+	{"TestScripts/triggers.sql", "pg_trigger_depth suppress_redundant_updates_trigger tsvector_update_trigger tsvector_update_trigger_column"},
 	{"TestScripts/trigger_definitions.sql", "pg_get_triggerdef"},
 	{"TestScripts/row_security.sql", "row_security_active"},
 	{"TestListenerThatLagsIsDisconnected", "pg_listening_channels pg_notification_queue_usage pg_notify"},

@@ -242,6 +242,27 @@ UPDATE doc SET amount = 1.00
 DROP TABLE doc
 --> DROP TABLE
 
+CREATE TABLE page (title text, body varchar, config regconfig, words tsvector, other tsvector)
+--> CREATE TABLE
+CREATE TRIGGER words BEFORE INSERT OR UPDATE ON page FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title, body)
+--> CREATE TRIGGER
+CREATE TRIGGER other BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger_column(other, config, body)
+--> CREATE TRIGGER
+INSERT INTO page VALUES ('Running shoes', 'The fastest shoes', 'simple'), (NULL, NULL, 'english') RETURNING words, other
+--> 'fastest':4 'run':1 'shoe':2,5 | 'fastest':2 'shoes':3 'the':1
+-->  | 
+--> INSERT 0 2
+INSERT INTO page VALUES ('No configuration')
+--> ERROR 22004: configuration column "config" must not be null
+UPDATE page SET words = 'kept' WHERE title IS NULL RETURNING words
+--> 'kept'
+--> UPDATE 1
+UPDATE page SET body = 'Boots' WHERE title IS NULL RETURNING words
+--> 'boot':1
+--> UPDATE 1
+DROP TABLE page
+--> DROP TABLE
+
 -- A trigger that writes its own table leaves each index with one entry per row.
 CREATE TABLE account (id int PRIMARY KEY, rank int UNIQUE, tag text $LOCALITY
 --> CREATE TABLE
