@@ -214,7 +214,6 @@ func defineAbsentObjectFunctions() {
 	} {
 		builtin.Define(signature, builtin.ReturnConstant(types.Null))
 	}
-	builtin.Define("pg_relation_is_publishable(regclass) bool", builtin.ReturnConstant(types.False))
 	builtin.Define("pg_is_other_temp_schema(oid) bool", builtin.ReturnConstant(types.False))
 	builtin.Define("pg_my_temp_schema() oid", builtin.ReturnConstant(types.NewInt(0)))
 	builtin.Define("pg_collation_is_visible(oid) bool", builtin.ReturnConstant(types.True))
