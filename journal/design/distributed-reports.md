@@ -20,3 +20,15 @@ so cancellation needs no message.
 
 A hash join is excluded because each part would read the whole build side. Sums of floats are excluded because their result would depend on the placement.
 One group's part uses one core, on its leader, where it competes with checkouts.
+
+## Result
+
+Five regions of one node held 10 million rows with `read_replicas = 0`, on six reserved cores of a shared machine. Each query ran three times from the first and the last region,
+and on PostgreSQL 15 with five parallel workers and no network. The printed results were equal.
+
+| Query | regionsql | PostgreSQL |
+| --- | --- | --- |
+| `count(*), sum(total)` | 1.07 to 1.89 s | 0.27 to 0.35 s |
+| A filter and `avg` by 100 sellers | 1.19 to 2.38 s | 0.57 to 0.58 s |
+
+**That misses the goal of twice PostgreSQL's time.** At least three of its round trips cross the WAN, at up to 240 ms each. We did not run the old code, which would ship 8 million rows.
