@@ -311,7 +311,7 @@ func (v overlayView) applyRun(
 				stored = pairs[position].storedRow
 			}
 			changed = append(changed, storedPair{slices.Clip(key), v.applyChange(o, change, v.findHistory(key), stored)})
-			return true
+			return cursor.Reverse || len(changed) <= cursor.Limit
 		}))
 		if cursor.Reverse {
 			slices.Reverse(changed[earlierCount:])
