@@ -109,6 +109,8 @@ func (s *Session) repeatFetchedRows(origin *resultOrigin) (r result, skipped row
 		return r, skipped, err
 	}
 	r.deferredOutputs = r.cursor.DeferOutputs()
+	r.cursor.FollowSettings()
+	r.cursor.SetFetchCount(int64(origin.fetched.rowCount))
 	for skipped.rowCount < origin.fetched.rowCount {
 		row, ok, err := r.readCursor()
 		if !ok {

@@ -48,6 +48,9 @@ func findExpressionEffect(expressions []Expr) planEffect {
 // SetFetchCount announces that the client has asked for the next rowCount rows, or for all if that is zero.
 func (c *Cursor) SetFetchCount(rowCount int64) { c.state.fetchCount = rowCount }
 
+// FollowSettings keeps joins and subqueries from computing the rows of a later fetch, if those depend on a setting.
+func (c *Cursor) FollowSettings() { c.state.followsSettings = c.statement.ReadsSettingsAfterFirstRow() }
+
 // getEffect returns the effect of reading b's source ahead, as far as a client could observe it.
 func (b *inputBatch) getEffect(s *State) planEffect {
 	if !s.isIncremental {
@@ -62,9 +65,9 @@ func (b *inputBatch) getEffect(s *State) planEffect {
 // getFetchLimit returns the number of rows that b may read for the current fetch.
 func (b *inputBatch) getFetchLimit(s *State) int {
 	switch effect := b.getEffect(s); {
-	case effect == noEffect || s.fetchCount <= 0:
+	case s.fetchCount <= 0 || effect == noEffect && !s.followsSettings:
 		return math.MaxInt
-	case effect == advisoryLockEffect:
+	case effect == advisoryLockEffect || s.followsSettings:
 		return 1
 	}
 	return int(min(s.fetchCount, maxBatchRows))

@@ -107,6 +107,8 @@ type State struct {
 	// positive, is the number of rows that the client still waits for.
 	isIncremental bool
 	fetchCount    int64
+	// followsSettings is set by Cursor.FollowSettings.
+	followsSettings bool
 }
 
 // NewState returns the state for one execution at a time.

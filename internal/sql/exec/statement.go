@@ -152,7 +152,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls() || c.statement.HasLockingClause)
-	s.fetchCount = 0
+	s.fetchCount, s.followsSettings = 0, false
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {
 		if _, err := constant.Eval(s); err != nil {
