@@ -10,6 +10,7 @@ var executorMutations = []mutation{
 		"defer c.Txn.SetVisibleWrites(c.Txn.SetVisibleWrites(c.Txn.Savepoint()))", "c.Txn.SetVisibleWrites(c.Txn.Savepoint())"},
 	{"sql/executor", "TestNestedStatements", "sql/executor/nested.go", "x.Context.FlushWrites()", "error(nil)"},
 	{"sql/routine", "TestScripts", "sql/dml/pass.go", "RestrictTo(source.Owner)", "RestrictTo(0)"},
+	{"sql/routine", "TestScripts", "sql/sqltxn/savepoint.go", "target.deferredKeyCount, target.deferredTriggers\n", "target.deferredKeyCount, nil\n"},
 	{"sql/routine", "TestScripts", "sql/executor/host.go", "h.Settings.Replace(values, committed)", "_, _ = values, committed"},
 	{"sql/executor", "TestNestedConflictRetriesTheOuterStatement", "sql/executor/nested.go",
 		"hasCode && !isConflict && !pgerror.IsRetryable(err) && ", "(hasCode || isConflict || err != nil) && "},
