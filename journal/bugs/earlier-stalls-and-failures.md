@@ -13,7 +13,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | Row | Symptom | Outcome |
 | --- | --- | --- |
 | H1 | 2.0% of operations failed at the peak on 45 machines, nearly all with `53000` | Open, not attempted: it needs separate machines. No script |
-| H2 | A cut raises the other regions' CPU by 73% | Open. Reproduced, no attempt at a fix recorded: faults/cut-raises-cpu-elsewhere.py |
+| H2 | A cut raises the other regions' CPU by 73% | [Reduced](../design/planned-restarts-and-cuts.md#a-cut): faults/cut-raises-cpu-elsewhere.py |
 | H3 | Healing a cut on 300 nodes stalls another region for 1.3 s | Open. Not reproduced in a brief attempt on one machine. No script |
 | H4 | 100 concurrent bulk transactions get no answer for 15 s | Speed only: the deadlocks are real and [no waiter starves](slow-lock-queues.md). progress/bulk-transactions-stall.py shows the delay |
 | H5 | A deadlock victim's retry closes the same cycle again | Not reproduced in a brief attempt. No script |

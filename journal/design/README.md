@@ -53,6 +53,7 @@
 | [What we assume of Pebble, etcd/raft, Linux and the Go runtime](dependency-contracts.md) | Mismatches with their contracts, and the tests that pin private behaviour |
 | [Voters of the global group](global-voters.md) | Surviving any three machines |
 | [Failover of the global leader, and its load](global-failover.md) | Bringing a global election under 3 s |
+| [What a restart and a cut cost the other nodes](planned-restarts-and-cuts.md) | Follower leases and sequences at a restart; waiting without polling |
 | [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
 | [Node-to-node transport](transport.md) | The cost of a call between nodes |
 | [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
