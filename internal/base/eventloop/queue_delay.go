@@ -11,7 +11,7 @@ const (
 	// A turn that outlasts maxCountedTurnDuration is one slow step or a pause of the process, not load.
 	maxCountedTurnDuration = time.Millisecond
 
-	busyPercent, saturatedPercent = 40, 80
+	busyPercent, saturatedPercent = 20, 80
 	minBusyWindowCount            = int64(time.Second / delayWindow)
 )
 
