@@ -112,6 +112,7 @@
 | [Event loops instead of a goroutine per connection](event-loop.md) | Fewer system calls and thread wake-ups |
 | [One measure of load](one-load-signal.md) | Five controllers reduced to the queue delay |
 | [Pacing writes by queueing delay](write-pacing.md) | Batching socket writes on a saturated node |
+| [The nodes' share of a checkout](replication-cost.md) | Direct log writes, postponed syncs, shipments and flush periods; scheduling that did not help |
 | [Batches on a busy node](batch-interval.md) | Batches on the ticks of a busy node; why leaders are not aligned |
 | [Taking statements off the collected heap](gateway-allocation.md) | Arenas and pools in the transaction layer |
 | [Taking replicas off the collected heap](replica-memory.md) | Slabs for versions |

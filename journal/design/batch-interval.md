@@ -37,3 +37,10 @@ Writers that wait for their own commits lose throughput to any interval. So the 
 | --- | --- | --- | --- | --- |
 | Before | 4,189 | 12,916 | 23,469 | 34,354 |
 | After | 3,964 | 12,677 | 22,680 | 28,116 |
+
+## Writers that wait for their commits
+
+Utilization alone did not protect them, as the last column shows. Two rules now do, and the threshold has [fallen to 20%](replication-cost.md).
+
+- Waiting for a tick is useful only while commands arrive. After four batches with none in their last millisecond, the ticks end for a second. Closed-loop writers so lose 20 ms of each second.
+- The 96th command starts a batch at once. In single runs on a loaded machine, 48 was no better.

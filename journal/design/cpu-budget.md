@@ -3,7 +3,7 @@
 ## Problem
 
 A checkout with its 12 queries costs about 4 ms of CPU time in five regions, against an estimated floor of 0.77 without TLS. This entry divides that by layer,
-and records three attempts to lower it. **None of them is in the product.**
+and records three attempts to lower it. [Later changes](replication-cost.md) replaced the syncs and adopted a longer flush period.
 
 ## Method
 

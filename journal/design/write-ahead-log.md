@@ -13,6 +13,7 @@
 | `O_DIRECT` and `O_DSYNC`, whole blocks | 144, 155, 167 | 38, 44, 54 |
 
 Direct I/O was expected to win by saving a system call and the page cache. It is within the noise, and `vfs.FS` does not offer it.
+On busy cores it [wins by a wide margin](replication-cost.md), and is now the default.
 The size of the fill's writes mattered in two of three runs; the guess, not verified, is that large writes create large page-cache folios.
 
 **Torn tail or corruption.** One sync writes one frame, and the next frame is written only after that sync. So an invalid frame
