@@ -43,3 +43,17 @@ func TestSlowLeaderCriterionIgnoresOnlyTheHandover(t *testing.T) {
 		}
 	}
 }
+
+func TestSaleCriterionJudgesOnlyTheRowsOfTheSale(t *testing.T) {
+	for slowOperation, isMet := range map[string]bool{shop.AddToCart: true, shop.FlashSaleSoldOut: false} {
+		confirmed, slow := &report.Series{Operation: shop.FlashSaleConfirmed}, &report.Series{Operation: slowOperation}
+		confirmed.Objective.P99, slow.Objective.P99 = time.Second, time.Second
+		confirmed.Record(0, time.Millisecond)
+		slow.Record(0, 2*time.Second)
+		r := &run{result: new(report.Report)}
+		r.result.SetRows([]*report.Series{confirmed, slow})
+		if criterion := r.evaluateSaleRows(); criterion.IsMet != isMet {
+			t.Errorf("with a slow %s: %+v", slowOperation, criterion)
+		}
+	}
+}

@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
@@ -30,6 +32,12 @@ func newShapedSale(shape string, unitCount int) Scenario {
 		Description: fmt.Sprintf("Sell %s by checkouts of shape %s, a tenth of which are cancelled", stock, shape),
 		prepare:     addFlashSale(sale),
 	}
+}
+
+// evaluateSaleRows requires the latency objectives of the attempts, and of the product pages of the sale's rows.
+func (r *run) evaluateSaleRows() report.Criterion {
+	rows := slices.DeleteFunc(slices.Clone(r.result.Rows), func(row report.Row) bool { return !strings.Contains(row.Operation, "sale") })
+	return report.RequireObjective("the sale's attempts and product pages", rows)
 }
 
 // getSaleFaultDelay returns the time from the start of a sale to its fault: a third of the sale.

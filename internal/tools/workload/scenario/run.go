@@ -85,6 +85,8 @@ func (s Scenario) Run(ctx context.Context, cluster *localcluster.Cluster, config
 	r.result.Title = "Scenario " + s.Name + ". " + r.result.Title
 	if s.evaluate != nil {
 		r.result.Criteria = append(r.result.Criteria, s.evaluate(r)...)
+	} else if r.config.FlashSale != nil {
+		r.result.Criteria = append(r.result.Criteria, r.evaluateSaleRows())
 	}
 	stored, err := shop.Check(ctx, r.target, config.LogDirectory, config.Progress)
 	if err != nil {
