@@ -95,3 +95,22 @@ func TestReportReadsOneSnapshot(t *testing.T) {
 		}
 	})
 }
+
+// The workers that run the parts of a report also run forwarded statements.
+func TestForwardedStatementsAfterAReportAreFresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := startClusterWithSales(t, 1)
+		writer := cluster.Connect(cluster.ListNodes("b")[0])
+		for total := 100; total < 106; total += 2 {
+			servertest.Execute(t, connection, "SELECT sum(total) FROM sales")
+			servertest.Execute(t, writer, "UPDATE sales SET total = $1 WHERE region = 'b' AND id = 20000", total)
+			const query = "SELECT max(DISTINCT total)::int FROM sales WHERE region = 'b'"
+			if maximum := servertest.QueryValue[int](t, connection, query); maximum != total {
+				t.Errorf("the forwarded query returned %d, expected %d", maximum, total)
+			}
+			servertest.Execute(t, connection, "SELECT sum(total) FROM sales")
+			servertest.Execute(t, connection, "UPDATE sales SET total = abs(total) + 1 WHERE region = 'b' AND id = 20000")
+			servertest.WaitUntilTrue(t, writer, 0, "SELECT total = $1 FROM sales WHERE region = 'b' AND id = 20000", total+1)
+		}
+	})
+}

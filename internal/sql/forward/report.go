@@ -133,5 +133,9 @@ func (w *worker) runPart() error {
 		return ErrDeclined
 	}
 	w.response.rows = codec.Append(nil, &partialResult{len(result.Values), values, result.UnreadSpans, result.IsFull})
-	return w.executor.CommitTxn()
+	if err := w.executor.CommitTxn(); err != nil {
+		return err
+	}
+	w.executor.Txn.FinishCommit()
+	return nil
 }
