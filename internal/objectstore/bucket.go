@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -25,6 +26,7 @@ const (
 	// requestTimeout includes the transfer of an object, and responseTimeout follows that of the request.
 	requestTimeout  = 5 * time.Minute
 	responseTimeout = 30 * time.Second
+	dialTimeout     = 5 * time.Second
 	maxIdleRequests = 16
 )
 
@@ -33,7 +35,7 @@ var httpClient = &http.Client{
 	Timeout: requestTimeout,
 	Transport: &http.Transport{
 		ResponseHeaderTimeout: responseTimeout, TLSHandshakeTimeout: responseTimeout, IdleConnTimeout: responseTimeout,
-		MaxIdleConnsPerHost: maxIdleRequests, DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, MaxIdleConnsPerHost: maxIdleRequests, DisableCompression: true,
 	},
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }

@@ -18,8 +18,8 @@ const (
 	runsPerBatch    = 128
 	// minRunRows keeps a few rows from becoming a run, which counts as a change of all keys between them.
 	minRunRows = 256
-	// A page takes these times from the CPU bucket.
-	copyCostPerRow  = 400 * time.Nanosecond
+	// On a node that serves clients, a page takes these times from the CPU bucket. They include the target's rewrite and compactions.
+	copyCostPerRow  = 3 * time.Microsecond
 	copyCostPerByte = 4 * time.Nanosecond
 )
 
