@@ -194,8 +194,21 @@ func TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership(t *testing.T) {
 
 // The new owner has no version of the deleted row, but must not report it absent at the old snapshot.
 func TestS4LockAfterMoveNoticesEarlierDeletion(t *testing.T) {
+	t.Run("target with other rows of the index", func(t *testing.T) { checkLockAfterMove(t, "") })
+	// No purge of the span then counts as a change.
+	t.Run("target without rows", func(t *testing.T) {
+		checkLockAfterMove(t, `DROP TABLE stock; CREATE TABLE stock (id int PRIMARY KEY, available int NOT NULL);
+			INSERT INTO stock VALUES (1, 1), (2, 1)`)
+	})
+}
+
+func checkLockAfterMove(t *testing.T, setup string) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := prepareStock(t)
+		if setup != "" {
+			servertest.Execute(t, connection, setup)
+			servertest.Execute(t, connection, "SELECT regionsql.split_range('stock', 0), regionsql.split_range('stock', 2)")
+		}
 		readers := map[string]*pgx.Conn{
 			"SELECT * FROM stock WHERE id = 2 FOR UPDATE":             cluster.Connect(2),
 			"UPDATE stock SET available = available - 1 WHERE id = 2": cluster.Connect(2),

@@ -92,6 +92,9 @@
 | [Node memory limit](node-memory-limit.md) | Bounding the sum of all statements |
 | [Health reporting, full disks and the memory limit](health-reporting.md) | One diagnosis for readiness, the status page and alerts |
 | [Backup and restore](backup.md) | A consistent copy of all regions under load |
+| [Backups as jobs](backup-locations.md) | Parallel backups and restores, and the pace of moves and index builds |
+| [Continuous backup](archive.md) | Archives and point-in-time restore |
+| [Row expiry](row-expiry.md) | Deleting rows by a `ttl` |
 | [Rolling upgrades and golden formats](rolling-upgrades.md) | The two commits of a cluster version, and how the test finds every format |
 | [Recovering a lost region, and changing the regions](region-recovery.md) | Fences, replacement groups, and generations of the region list |
 | [Recovery by replay to one timestamp](replay-to-one-timestamp.md) | Temporary stores, refusals, and two losses without a fix |

@@ -94,7 +94,7 @@ time_copy() {
 inject_faults() {
   [ "$mode" = faults ] || return 0
   sleep 2
-  run_sql "SELECT regionsql.move_range('orders', 'us-east', 0) WHERE to_regclass('orders') IS NOT NULL" > /dev/null
+  run_sql "SELECT regionsql.move_range('orders', 'us-east', 0)" &> /dev/null || true # A restore hides the table.
   sleep 1
   local node
   node=$(run_sql "SELECT coalesce(max(node_id), 2) FROM regionsql.replicas WHERE role = 'leader' AND home_region = 'us-east' AND node_id > 1")
