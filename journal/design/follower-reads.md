@@ -94,7 +94,27 @@ a violation without each of ten rules. The model has no moves or membership chan
   and the checkout's from 29.7 and 35.4 to 27.1 and 30.3.
 - The expected saving of CPU did not appear. The cause is not known. Nine nodes, five regions and sustained rates were not measured.
 
+## Reads in blocks
+
+A block's first queries use a follower too, once 64 blocks in a row that began with the same statement have committed writes on this gateway. A block that only reads
+resets that count, because it could get `40001` more often. A conflict after such a read raises it to 1,088.
+
+The block keeps its snapshot R, and has the query's validity interval, which ends at the lease G. Everything that it learns must hold at G:
+
+| Event | Rule |
+| --- | --- |
+| A later read | Its last change is at or below G. Otherwise the snapshot moves, which checks the follower's rows at their leader |
+| A hold | The leader shows its conditions true at G, with or without each change through R + E. A deferred hold needs a row that is unchanged since G |
+| The commit | Each prepare validates the follower's rows from G |
+| A block that outlasts the flush | G is pinned, so that values can be compared from there |
+| A kept page, or the merged reads of a bulk transaction | They keep G as their timestamp |
+
+G only falls before the first lock or write, since a hold has no interval. A leader skips no prepare for a block, which would only fail its commit.
+We first meant to lower the snapshot to G. That breaks S6: a global change above G may already have been read elsewhere.
+
+`TestRoundTripsOfEveryDesign` fell from 6, 5, 6 and 6 round trips to 4 for `standard`, 4 for `warehouse`, and 5 for `marketplace` and `storefront`.
+Contended tests rarely train the predictor. So the random SQL histories and the simulation also ran once, on 8 seeds, with every block treated as a writer, and found no violation.
+
 ## Not built
 
-- **Reads in transaction blocks** still go to the leader. The prepare would validate a follower's read. But a block that only reads would get `40001` more often, and a long one needs a pin at its lease.
 - Placement divides only groups whose leader is busy. It does not relieve a follower that serves most of a group's reads.
