@@ -24,6 +24,8 @@ var sessionMutations = []mutation{
 		"t.restore(start)", ""},
 	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/sqltxn/schema.go",
 		"return s.overlay.merged, nil", "return snapshot, nil"},
+	{"kv/txn", "TestCachedSchemaVersionEndsWithItsChange", "kv/txn/schema_read.go", " && t.session.isSchemaValidAt(now)", ""},
+	{"kv/txn", "TestCachedSchemaVersionEndsWithItsChange", "kv/txn/schema_read.go", "timestamp <= s.schema.validThrough", "true"},
 	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login_check.go",
 		"staleness = min(staleness, l.executor.Settings.MaxLoginStaleness)", ""},
 }
