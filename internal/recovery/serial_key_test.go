@@ -15,7 +15,7 @@ func TestS23RecoveredKeyIsNotDrawnAgain(t *testing.T) {
 		connection, lost := cluster.Connect(1), cluster.ListNodes("eu-west")
 		servertest.Execute(t, connection, `CREATE TABLE orders (region text, id serial PRIMARY KEY)
 			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)`)
-		servertest.Execute(t, connection, "INSERT INTO orders SELECT 'eu-west', generate_series(2, 100)")
+		servertest.Execute(t, connection, "INSERT INTO orders SELECT 'eu-west', generate_series(2, 2000)") // A restarted node reserves values.
 		options := acceptPartial("eu-west")
 		options.Backup = takeBackup(t, connection, "")
 		servertest.Execute(t, connection, "DELETE FROM orders")
