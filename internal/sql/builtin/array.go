@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -210,8 +211,17 @@ func insertElement(array Value, index int, element Value) (Value, error) {
 		return types.Null, pgerror.New(pgerrcode.DataException, "argument must be empty or one-dimensional array")
 	}
 	elements, dimension := getElements(array), getDimension(array, 1)
+	if canAppendInPlace(dimension) && index == len(elements) {
+		return array.Array().AppendElement(element)
+	}
 	dimension.Length++
 	return newCheckedArray(slices.Concat(elements[:index], []Value{element}, elements[index:]), dimension)
+}
+
+// canAppendInPlace reports whether dimension is too long to copy, and stays within the limits with one more element.
+func canAppendInPlace(dimension types.Dimension) bool {
+	const minLength = 16
+	return dimension.Length >= minLength && dimension.UpperBound() < math.MaxInt32-1 && types.CheckArrayLength(int(dimension.Length)+1) == nil
 }
 
 func concatenateArrays(left, right Value) (Value, error) {

@@ -75,6 +75,8 @@ func SetElement(array Value, subscripts []Value, element Value) (Value, error) {
 	subscript, old := int32(subscripts[0].Int()), getDimension(array, 1)
 	if old.Length == 0 {
 		old.LowerBound = subscript
+	} else if canAppendInPlace(old) && subscript == old.UpperBound()+1 {
+		return array.Array().AppendElement(element)
 	}
 	lowerBound := min(subscript, old.LowerBound)
 	length := int(max(subscript, old.UpperBound())) - int(lowerBound) + 1

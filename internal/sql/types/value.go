@@ -159,6 +159,8 @@ type Array struct {
 	// Dimensions is empty for an array without elements, unless NewVector made it.
 	Dimensions []Dimension
 	extent     extent
+	// buffer is set by AppendElement.
+	buffer *arrayBuffer
 }
 
 // Dimension is the extent of an array along one axis.
@@ -173,14 +175,14 @@ func NewArrayFrom(lowerBound int32, elements []Value) Value {
 		array      Array
 		dimensions [1]Dimension
 	}{dimensions: [1]Dimension{{int32(len(elements)), lowerBound}}}
-	storage.array = Array{elements, storage.dimensions[:min(1, len(elements))], measureChildren(elements)}
+	storage.array = Array{elements, storage.dimensions[:min(1, len(elements))], measureChildren(elements), nil}
 	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&storage.array)}
 }
 
 // NewVector returns an int2vector or oidvector, which has a dimension even if it is empty. It keeps elements.
 func NewVector(elements []Value) Value {
 	dimensions := []Dimension{{Length: int32(len(elements))}}
-	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements)})}
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements), nil})}
 }
 
 // NewShapedArray returns an array whose dimensions multiply to len(elements). It keeps both slices.
@@ -188,7 +190,7 @@ func NewShapedArray(elements []Value, dimensions []Dimension) Value {
 	if len(elements) == 0 {
 		dimensions = nil
 	}
-	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements)})}
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements), nil})}
 }
 
 // Array returns the content of an array, or nil for any other kind. The caller must not modify it.

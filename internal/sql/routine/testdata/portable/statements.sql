@@ -275,3 +275,7 @@ CREATE FUNCTION truncate_notes() RETURNS text LANGUAGE plpgsql AS $$ BEGIN TRUNC
 --> CREATE FUNCTION
 INSERT INTO note (body) VALUES (truncate_notes())
 --> ERROR 55006: cannot TRUNCATE "note" because it is being used by active queries in this session
+-- Arrays that were appended to the same array do not share their last elements.
+DO $$ DECLARE a int[]; b int[]; c int[]; BEGIN FOR i IN 0..39 LOOP a[i] := i; b := a || -i; c := array_append(a, NULL); END LOOP; a[3] := 100; RAISE NOTICE '% % %', a, b, c; END $$
+--> NOTICE: [0:39]={0,1,2,100,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39} [0:40]={0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,-39} [0:40]={0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,NULL}
+--> DO
