@@ -296,9 +296,7 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 		}
 	}
 	for _, l := range r.leaves {
-		if err := checkReplicaIdentity(scope.Environment.Catalog, l.table, operation); err != nil {
-			return nil, err
-		} else if isUpdate {
+		if err = checkReplicaIdentity(scope.Environment.Catalog, l.table, operation); err == nil && isUpdate {
 			if l.updateTriggers, err = l.compileTriggers(scope, schema.Update, listOrdinals(l.assignments)); err == nil {
 				err = l.addReferences(scope, false, listOrdinals(l.assignments))
 			}
