@@ -2,7 +2,8 @@
 # Checks and measures change feeds on a new cluster. It needs PostgreSQL's programs in POSTGRES_BIN, and perl.
 #
 # Usage: change-feed.sh SERVER_BINARY SETUP faults RATE   a PostgreSQL subscriber under the shop, a repricing and faults
-#        change-feed.sh SERVER_BINARY SETUP cost RATE     the shop without a slot and with a consumer, then the consumer's lag
+#        change-feed.sh SERVER_BINARY SETUP cost RATE     the shop without a feed, with a consumer, and also with an archive
+#        change-feed.sh SERVER_BINARY SETUP lag RATE      the time from the shop's commits to their arrival at a consumer
 #        change-feed.sh SERVER_BINARY SETUP rate ROWS     the CPU time of decoding, beside PostgreSQL's
 # cluster.sh describes SETUP and further variables.
 set -euo pipefail
@@ -94,22 +95,32 @@ check_subscriber() {
 }
 
 measure_cost() {
+  local rate=$1 consumer
+  run_phase() { echo "$1: $(run_shop --rate "$rate" --duration "${DURATION_SECONDS}s" | tail -1)"; }
   query "$url" 'CREATE PUBLICATION shop FOR ALL TABLES'
-  run_shop --rate "$1" --duration 5s >/dev/null
-  for _ in 1 2; do
-    echo "without a slot: $(run_shop --rate "$1" --duration "${DURATION_SECONDS}s" | tail -1)"
-    pg_recvlogical -d "$url" --slot shop --create-slot --plugin pgoutput
-    taskset -c "$driver_cores" pg_recvlogical -d "$url" --slot shop --start -s 1 -F 1 -f /dev/null -o proto_version=1 -o publication_names=shop &
-    echo "with a consumer: $(run_shop --rate "$1" --duration "${DURATION_SECONDS}s" | tail -1)"
-    kill $! && wait
-    pg_recvlogical -d "$url" --slot shop --drop-slot
-  done
+  run_shop --rate "$rate" --duration 5s >/dev/null
+  run_phase 'without a feed'
+  pg_recvlogical -d "$url" --slot shop --create-slot --plugin pgoutput
+  taskset -c "$driver_cores" pg_recvlogical -d "$url" --slot shop --start -s 1 -F 1 -f /dev/null -o proto_version=1 -o publication_names=shop &
+  consumer=$!
+  run_phase 'with a consumer'
+  "$server" archive start --url "$url" "file://$directory/archive" >&2
+  until [[ $(query "$url" "SELECT count(*) FROM regionsql.jobs WHERE kind = 'backup' AND state = 'succeeded'") != 0 ]]; do sleep 1; done
+  run_phase 'with a consumer and an archive'
+  "$server" archive stop --url "$url" >&2
+  kill $consumer && wait
+  pg_recvlogical -d "$url" --slot shop --drop-slot
+  run_phase 'without a feed again'
+}
+
+measure_lag() {
+  pg_recvlogical -d "$url" --slot lag --create-slot
   # shellcheck disable=SC2016
   PGTZ=UTC timeout $((DURATION_SECONDS + 3)) taskset -c "$driver_cores" \
-    pg_recvlogical -d "$url" --slot lag --create-slot --start -s 1 -F 1 -f - -o include-timestamp=on | perl -MTime::HiRes=time -ne '
+    pg_recvlogical -d "$url" --slot lag --start -s 1 -F 1 -f - -o include-timestamp=on | perl -MTime::HiRes=time -ne '
       push @lags, (time - 3600 * $1 - 60 * $2 - $3) * 1000 % 86400000 if /^COMMIT.* (\d\d):(\d\d):([\d.]+)/;
       END { @lags = sort { $a <=> $b } @lags; printf "lag of %d commits: p50 %d p99 %d max %d ms\n", 0 + @lags, @lags[$#lags / 2, $#lags * .99, -1] }' &
-  run_shop --rate "$1" --duration "${DURATION_SECONDS}s" >/dev/null
+  run_shop --rate "$1" --duration "${DURATION_SECONDS}s" | tail -1
   wait
 }
 
@@ -131,11 +142,12 @@ measure_decoding() {
   end=$(query "$url" 'SELECT pg_current_wal_lsn()')
   sleep 5
   start_ticks=$(sum_cpu_ticks "$@") start_time=$EPOCHREALTIME
-  taskset -c "$driver_cores" pg_recvlogical -d "$url" --slot decoded --start --endpos "$end" -f /dev/null -F 0 -o proto_version=1 -o publication_names=decoded
+  taskset -c "$driver_cores" pg_recvlogical -d "$url" --slot decoded --start --endpos "$end" -f "$directory/$name" -F 0 \
+    -o proto_version=1 -o publication_names=decoded
   local end_time=$EPOCHREALTIME
   sleep 0.2
-  echo "$name $row_count $(($(sum_cpu_ticks "$@") - start_ticks)) $(getconf CLK_TCK) $start_time $end_time" |
-    awk '{ printf "%s: %d rows a second, %d per second of CPU time\n", $1, $2 / ($6 - $5), $2 * $4 / $3 }'
+  echo "$name $(grep -ac 'forty characters' "$directory/$name") $(($(sum_cpu_ticks "$@") - start_ticks)) $(getconf CLK_TCK) $start_time $end_time" |
+    awk '{ printf "%s: %d rows, %d a second, %d per second of CPU time\n", $1, $2, $2 / ($6 - $5), $2 * $4 / $3 }'
 }
 
 start_cluster "$1" "$2"
@@ -145,6 +157,7 @@ url=$(jq -r '. as $c | [.nodes[] | select(.region == $c.regions[0]).sql_url] as 
 case $3 in
   faults) check_subscriber "$4" ;;
   cost) measure_cost "$4" ;;
+  lag) measure_lag "$4" ;;
   rate)
     start_postgres
     measure_decoding PostgreSQL "$postgres" "$4" "$(head -1 "$postgres_directory/postmaster.pid")"

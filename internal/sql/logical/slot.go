@@ -149,10 +149,8 @@ func (n *Node) CreateSlot(
 func (n *Node) AcquireSlot(ctx context.Context, client ClientInfo, name string, database schema.OID) (*Hold, error) {
 	hold := n.newHold(name, client)
 	var acquired Slot
-	err := n.updateSlot(ctx, name, func(slot *Slot) (bool, error) {
-		if err := n.checkInactive(ctx, slot); err != nil {
-			return false, err
-		} else if slot.IsTemporary {
+	err := n.updateInactiveSlot(ctx, name, false, func(slot *Slot) (bool, error) {
+		if slot.IsTemporary {
 			return false, newMissingSlotError(name) // Its session has ended.
 		} else if slot.Database != database {
 			return false, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
@@ -180,9 +178,22 @@ func (n *Node) checkInactive(ctx context.Context, slot *Slot) error {
 
 // DropSlot drops the slot name, after waiting until it is inactive if waits is set.
 func (n *Node) DropSlot(ctx context.Context, name string, waits bool) error {
-	for {
-		err := n.updateSlot(ctx, name, func(slot *Slot) (bool, error) { return true, n.checkInactive(ctx, slot) })
-		if !waits || pgerror.GetCode(err) != pgerrcode.ObjectInUse {
+	return n.updateInactiveSlot(ctx, name, waits, func(*Slot) (bool, error) { return true, nil })
+}
+
+// holderExitTimeout covers the global commits with which a holder ends after its client has disconnected.
+const holderExitTimeout = 2 * time.Second
+
+// updateInactiveSlot is updateSlot once the slot has no holder. Without waits, it returns 55006 after holderExitTimeout.
+func (n *Node) updateInactiveSlot(ctx context.Context, name string, waits bool, edit func(*Slot) (isDropped bool, err error)) error {
+	for start := time.Now(); ; {
+		err := n.updateSlot(ctx, name, func(slot *Slot) (bool, error) {
+			if err := n.checkInactive(ctx, slot); err != nil {
+				return false, err
+			}
+			return edit(slot)
+		})
+		if pgerror.GetCode(err) != pgerrcode.ObjectInUse || !waits && time.Since(start) >= holderExitTimeout {
 			return err
 		}
 		if err := ctxtime.Sleep(ctx, dropPollInterval); err != nil {
