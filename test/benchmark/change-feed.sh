@@ -5,6 +5,7 @@
 #        change-feed.sh SERVER_BINARY SETUP cost RATE     the shop without a feed, with a consumer, and also with an archive
 #        change-feed.sh SERVER_BINARY SETUP lag RATE      the time from the shop's commits to their arrival at a consumer
 #        change-feed.sh SERVER_BINARY SETUP rate ROWS     the CPU time of decoding, beside PostgreSQL's
+#        change-feed.sh SERVER_BINARY SETUP subscription SCALE   the rates at which a subscription copies and follows pgbench
 # cluster.sh describes SETUP and further variables.
 set -euo pipefail
 : "${PRODUCT_COUNT:=20000}" "${DURATION_SECONDS:=20}" "${POSTGRES_BIN:=/usr/lib/postgresql/15/bin}" "${SEED:=1}"
@@ -150,6 +151,33 @@ measure_decoding() {
     awk '{ printf "%s: %d rows, %d a second, %d per second of CPU time\n", $1, $2, $2 / ($6 - $5), $2 * $4 / $3 }'
 }
 
+# measure_subscription SCALE applies a backlog of pgbench, whose transactions have four changes each.
+measure_subscription() {
+  local start_time transaction_count=200000
+  print_rate() { echo "$2 $start_time $EPOCHREALTIME" | awk -v name="$1" '{ printf "%s: %d a second\n", name, $1 / ($3 - $2) }'; }
+  wait_until() {
+    until [[ $(query "$url" "$1") == t ]]; do
+      [[ $(query "$url" 'SELECT subenabled FROM pg_subscription') == t ]] || { query "$url" 'SELECT last_error FROM regionsql.jobs' && exit 1; }
+      sleep 0.2
+    done
+  }
+  start_postgres
+  pgbench "$postgres" --initialize --quiet --scale "$1"
+  pg_dump "$postgres" --schema-only --no-owner | psql "$url" --quiet >/dev/null
+  query "$postgres" 'CREATE PUBLICATION pgbench FOR ALL TABLES'
+  start_time=$EPOCHREALTIME
+  query "$url" "CREATE SUBSCRIPTION pgbench CONNECTION '$postgres' PUBLICATION pgbench"
+  wait_until "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
+  print_rate 'copied rows' $(($1 * 100000))
+  query "$url" 'ALTER SUBSCRIPTION pgbench DISABLE'
+  pgbench "$postgres" --no-vacuum --protocol prepared --client 8 --jobs 4 --transactions $((transaction_count / 8)) | grep '^tps'
+  query "$url" 'ALTER SUBSCRIPTION pgbench ENABLE'
+  start_time=$EPOCHREALTIME
+  wait_until "SELECT latest_end_lsn >= '$(query "$postgres" 'SELECT pg_current_wal_flush_lsn()')' FROM pg_stat_subscription"
+  print_rate 'applied transactions' $transaction_count
+  query "$url" 'SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history'
+}
+
 start_cluster "$1" "$2"
 # The URL names the nodes of the first region.
 url=$(jq -r '. as $c | [.nodes[] | select(.region == $c.regions[0]).sql_url] as $urls
@@ -158,6 +186,7 @@ case $3 in
   faults) check_subscriber "$4" ;;
   cost) measure_cost "$4" ;;
   lag) measure_lag "$4" ;;
+  subscription) measure_subscription "$4" ;;
   rate)
     start_postgres
     measure_decoding PostgreSQL "$postgres" "$4" "$(head -1 "$postgres_directory/postmaster.pid")"

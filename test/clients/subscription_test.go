@@ -83,7 +83,7 @@ func TestPgbenchMovesInAndBack(t *testing.T) {
 	cluster.runCommand(original.runProgram("sh", "-c", `pg_dump --schema-only | grep -v '^\\'`))
 	original.runCommand("CREATE PUBLICATION move_in FOR ALL TABLES")
 	cluster.runCommand("CREATE PUBLICATION move_back FOR ALL TABLES")
-	const balances = `SELECT sum(delta) = ALL (VALUES ((SELECT sum(abalance) FROM pgbench_accounts)), ((SELECT sum(tbalance) FROM pgbench_tellers)),
+	const balances = `SELECT coalesce(sum(delta), 0) = ALL (VALUES ((SELECT sum(abalance) FROM pgbench_accounts)), ((SELECT sum(tbalance) FROM pgbench_tellers)),
 		((SELECT sum(bbalance) FROM pgbench_branches))), count(*), sum(delta), (SELECT count(*) FROM pgbench_accounts) FROM pgbench_history`
 	checkBalances := func(d database) string {
 		t.Helper()
