@@ -82,6 +82,8 @@ func TestDecoderFollowsTruncationsAndRewrites(t *testing.T) {
 			`BEGIN; DELETE FROM t WHERE id = 3; ALTER TABLE t ALTER n TYPE int USING n::int + 1; DELETE FROM t WHERE id = 4;
 				UPDATE t SET n = 0 WHERE id = 5; COMMIT`,
 			"BEGIN; CREATE TABLE u (id int PRIMARY KEY) WITH (locality = 'global'); INSERT INTO u VALUES (1); COMMIT",
+			"CREATE TABLE v (id numeric PRIMARY KEY); INSERT INTO v VALUES (1.0), (2.0)",
+			"BEGIN; ALTER TABLE v SET (locality = 'global'); DELETE FROM v WHERE id = 1; COMMIT",
 			"DROP TABLE t, u")
 		time.Sleep(90 * time.Second)
 		checkChanges(t, cluster.Connect(3), "s",
@@ -91,7 +93,9 @@ func TestDecoderFollowsTruncationsAndRewrites(t *testing.T) {
 			"t: UPDATE: id:3 n:'x'",
 			"t: INSERT: id:5 n:'5'; t: INSERT: id:6 n:'6'",
 			"t: DELETE: id:3; t: DELETE: id:4; t: DELETE: id:5; t: DELETE: id:6; t: INSERT: id:5 n:0; t: INSERT: id:6 n:7",
-			"u: INSERT: id:1")
+			"u: INSERT: id:1",
+			"v: INSERT: id[numeric]:1.0; v: INSERT: id[numeric]:2.0",
+			"v: TRUNCATE: (no-flags); v: INSERT: id[numeric]:2.0")
 		checkChanges(t, connection, "s")
 	})
 }
@@ -210,6 +214,14 @@ func TestSlotFunctions(t *testing.T) {
 			checkError(t, connection, statement, code)
 		}
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT array_agg(slot_name::text) = '{b,s}' FROM pg_replication_slots WHERE NOT active")
+		executeEach(t, connection, "CREATE PUBLICATION p FOR TABLE t", "INSERT INTO t VALUES (5)")
+		for _, query := range []string{
+			"SELECT count(*) = 4 FROM pg_logical_slot_peek_binary_changes('b', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')",
+			"SELECT least(pg_current_wal_lsn(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()) > '" + third + "'",
+			"SELECT relid = 't'::regclass AND pg_get_replica_identity_index(relid) = 't_pkey'::regclass FROM pg_get_publication_tables('p')",
+		} {
+			servertest.WaitUntilTrue(t, connection, 0, query)
+		}
 	})
 }
 

@@ -196,6 +196,13 @@ func (r *relation) needsOldRow(oldRow, newRow []types.Value) bool {
 	return false
 }
 
+// hasLosslessKey reports whether the key of a deleted row has the values of the primary key, without that row.
+func (r *relation) hasLosslessKey() bool {
+	return !slices.ContainsFunc(r.table.PrimaryIndex().Columns, func(part schema.IndexColumn) bool {
+		return !r.table.GetColumn(part.Column).Type.IsKeyLossless()
+	})
+}
+
 // canSplitUpdates reports whether a consumer can apply an update as a deletion and an insertion.
 func (r *relation) canSplitUpdates() bool {
 	const both = schema.PublishesDelete | schema.PublishesInsert

@@ -113,7 +113,7 @@ func (t *transaction) addStorageChanges(previous relationSet) {
 		switch {
 		case !isTruncated && r.table.CopiedStorageID == r.table.PrimaryIndex().StorageID:
 			t.copied[index] = true
-		case !isTruncated && r.table.FindIdentityIndex() == r.table.PrimaryIndex() && r.canSplitUpdates():
+		case !isTruncated && r.table.FindIdentityIndex() == r.table.PrimaryIndex() && r.canSplitUpdates() && r.hasLosslessKey():
 			t.rewritten[index], t.replaced[getIndexID(old.table)] = true, old
 		case r.operations&schema.PublishesTruncate != 0:
 			truncated = append(truncated, r)

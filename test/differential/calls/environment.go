@@ -36,6 +36,10 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/trigger_definitions.sql", "pg_get_triggerdef"},
 	{"TestScripts/row_security.sql", "row_security_active"},
 	{"TestListenerThatLagsIsDisconnected", "pg_listening_channels pg_notification_queue_usage pg_notify"},
+	{"TestSlotFunctions", `pg_create_logical_replication_slot pg_current_wal_flush_lsn pg_current_wal_insert_lsn pg_current_wal_lsn
+		pg_drop_replication_slot pg_get_publication_tables pg_get_replica_identity_index pg_logical_slot_get_binary_changes
+		pg_logical_slot_get_changes pg_logical_slot_peek_binary_changes pg_logical_slot_peek_changes pg_replication_slot_advance`},
+	{"TestExportedSnapshotOutlastsItsExporter", "pg_export_snapshot"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
 	{"TestFunctionsThatPostgresLacks", "name_subscript uuid_generate_v4 uuidv4 uuidv7"},
 	{"TestQueryIsShippedToItsRows", "gateway_region"},

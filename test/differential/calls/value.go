@@ -93,6 +93,8 @@ func (g *generator) generateText(t types.Type) string {
 		})
 	case types.UUIDOID:
 		return fmt.Sprintf("%08x-0000-4000-A000-%012x", pick(g, 0, math.MaxUint32, g.Uint32()), g.IntN(2))
+	case types.LSNOID:
+		return g.pickWord("0/0 0/1 0/FFFFFFFF 1/0 16/b374d848 7FFFFFFF/FFFFFFFF 80000000/0 FFFFFFFF/FFFFFFFF")
 	case types.DateOID, types.TimeOID, types.TimestampOID, types.TimestampTZOID:
 		return g.generateDateTime(t)
 	case types.IntervalOID:
