@@ -23,6 +23,8 @@ A combined update logs one receipt: about 10 bytes for each statement, and one r
 Nine processes in three regions, 120 clients of two regions that decrement one row of the third, and a kill of its leader: all 4,161 statements succeeded, and exactly
 those were applied. Other work overloaded the machine.
 
+`workload scenario flash-sale-kill --rate 400 --duration 12s --products 20000` on such a cluster sold exactly its 3,000 units, and no attempt had an unknown outcome.
+
 ## What remains
 
 `40003` follows a commit that did happen if its reply is not in the receipt:
