@@ -30,6 +30,9 @@ func convertLSNToNumeric(position Value) Value {
 }
 
 func convertNumericToLSN(number Value) (Value, error) {
+	if !number.IsFinite() {
+		return types.Null, pgerror.New(pgerrcode.FeatureNotSupported, "cannot convert %s to pg_lsn", types.FormatText(nil, types.Numeric, number))
+	}
 	position, err := strconv.ParseUint(types.FormatText(nil, types.Numeric, types.RoundNumeric(number, 0, types.RoundHalfAway)), 10, 64)
 	if err != nil {
 		return types.Null, pgerror.New(pgerrcode.InvalidParameterValue, "pg_lsn out of range")
