@@ -44,3 +44,10 @@ Utilization alone did not protect them, as the last column shows. Two rules now 
 
 - Waiting for a tick is useful only while commands arrive. After four batches with none in their last millisecond, the ticks end for a second. Closed-loop writers so lose 20 ms of each second.
 - The 96th command starts a batch at once. In single runs on a loaded machine, 48 was no better.
+
+The same command with 3 s per count, on 6 server cores of an otherwise idle machine. Figures are the medians of three alternating runs, with their ranges. The later commit also has other changes, such as direct log writes.
+
+| Inserts a second | 4 clients | 16 | 64 | 256 |
+| --- | --- | --- | --- | --- |
+| ee1abb80, before the ticks | 3,421 (2,982 to 3,918) | 9,774 (9,605 to 10,495) | 20,095 (19,397 to 22,893) | 40,706 (32,394 to 40,721) |
+| 8669a5f7, with both rules | 3,668 (3,562 to 3,702) | 10,739 (10,376 to 11,549) | 25,240 (20,679 to 25,376) | 43,795 (42,689 to 45,173) |
