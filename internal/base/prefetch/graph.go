@@ -18,12 +18,16 @@ const (
 // belong to the caller, unless it has a sync.Mutex, sync.RWMutex or sync.Once, in which case its fields are not read.
 func (s *WorkingSet) CollectGraph(isMember func(reflect.Type) bool, roots ...any) {
 	s.ranges, s.isShared = s.ranges[:0], true
-	walker := graphWalker{s, isMember, map[typedAddress]bool{}}
+	walker := graphWalker{s, isMember, visitedPool.Get().(map[typedAddress]bool)}
 	for _, root := range roots {
 		walker.visit(reflect.ValueOf(root))
 	}
 	s.mergeRanges()
+	clear(walker.visited)
+	visitedPool.Put(walker.visited)
 }
+
+var visitedPool = sync.Pool{New: func() any { return map[typedAddress]bool{} }}
 
 type graphWalker struct {
 	set      *WorkingSet

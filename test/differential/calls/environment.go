@@ -48,6 +48,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestBoundedStaleQueryReportsItsTimestamp", "read_timestamp"},
 	{"TestDecommissionUnderLoad", "regionsql.decommission_node"},
 	{"TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore", "regionsql.add_region regionsql.drop_region"},
+	{"TestUpgradeIsReversibleUntilFinalized", "regionsql.finalize_upgrade"},
 	{"TestDrainLastsUntilRestart", "regionsql.drain_node"},
 	{"TestOnlyOwnersAndSuperusersManageAJob", "regionsql.cancel_job regionsql.pause_job regionsql.resume_job"},
 	{"TestExportSettingsTakeEffect", "regionsql.set_region"},
