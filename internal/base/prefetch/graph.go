@@ -82,10 +82,11 @@ func (w graphWalker) markVisited(value reflect.Value) (isNew bool) {
 var referenceFields sync.Map
 
 // listReferenceFields returns the indexes of the fields that may hold references, or none if a lock guards the struct.
-func listReferenceFields(structType reflect.Type) (indexes []int) {
+func listReferenceFields(structType reflect.Type) []int {
 	if cached, isCached := referenceFields.Load(structType); isCached {
 		return cached.([]int)
 	}
+	var indexes []int // The loop moves it to the heap, so it is declared after the lookup.
 	for field := range structType.Fields() {
 		if t := field.Type; t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]() || t == reflect.TypeFor[sync.Once]() {
 			indexes = nil

@@ -4,6 +4,7 @@ package shop
 
 import (
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -67,6 +68,8 @@ func TestGatewayAllocatesLittlePerCheckout(t *testing.T) {
 			var byteCount int64
 			measure := func(func(string)) error {
 				defer func(previous int) { runtime.MemProfileRate = previous }(runtime.MemProfileRate)
+				// A collection just before that of countGatewayBytes would empty the pools.
+				defer debug.SetGCPercent(debug.SetGCPercent(-1))
 				time.Sleep(2 * time.Second)
 				before := countGatewayBytes()
 				runtime.MemProfileRate = 1
