@@ -225,7 +225,10 @@ func TestDrainEndsDespiteHoldsThatTurnGlobal(t *testing.T) {
 		results := make(chan error, buyerCount)
 		writer := c.begin(4)
 		committed := startOperation(func() error { return writer.update(stock, writer.lock(stock)-1).tryCommit() })
-		for range buyerCount {
+		for i := range buyerCount {
+			if i == 10 { // Aging alone takes about 1.2 s.
+				expectEqual(c, "commits of the writer within 1 s", len(committed), 1)
+			}
 			go func() {
 				buyer := c.begin(2)
 				buyer.reserve(stock, 1)
@@ -234,7 +237,6 @@ func TestDrainEndsDespiteHoldsThatTurnGlobal(t *testing.T) {
 			}()
 			time.Sleep(100 * time.Millisecond)
 		}
-		expectEqual(c, "commits of the writer while buyers arrive", len(committed), 1)
 		for range buyerCount {
 			c.expectCode(<-results, "")
 		}
