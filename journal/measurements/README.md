@@ -30,5 +30,6 @@
 | [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
 | [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
 | [Release audit](release-audit.md) | The documented promises, checked by separate clients |
+| [Feeds, backups, routines and reads together under faults](feature-interactions.md) | The promises of those features, checked by separate clients |
 | [Why cross-region checkouts exceed 750 ms](cross-region-tail.md) | Retries after a price change, and why short trials miss |
 | [Routines, triggers and queues](routines.md) | Their speed against PostgreSQL; job queues on five regions |
