@@ -1,0 +1,29 @@
+# Sustained rates against 0.3.0
+
+Three searches of each commit alternated on an otherwise idle 32-vCPU AMD EPYC virtual machine, whose host has other tenants. Products are Zipf, 400,000 of them.
+0.3.0 (16e7a3ae) has [the corrected simulator](zones-and-search.md), and the newer commit's driver loads both. No trial had a wrong answer.
+
+```sh
+DRIVER=NEW_BINARY timeout 340 test/benchmark/sustained-rate.sh SERVER_BINARY SETUP FIRST_RATE
+```
+
+## Five regions on 15 cores
+
+The first rates were 2,700 for 0.3.0 and 4,200 for b3d7880f. The rows are in the order of the runs.
+
+| Commit | Held for 60 s | CPU per checkout, ms | Lowest miss of a long trial, with its share of slow operations | CPU time that the host withheld, s |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | At least 508 | 10.81 | 582: local checkouts, 26.9% | 416 |
+| b3d7880f | 4,210 | 3.06 | 4,505: adds to a cart in eu-west, 100% in the first second | 7 |
+| 0.3.0 | 887 | 6.77 | 949: cart views, 1.6% | 7 |
+| b3d7880f | 4,475 | 2.95 | 4,788: bounded-stale stock, 6.1% | 4 |
+| 0.3.0 | 3,287 | 3.65 | 3,517: cart views, 1.5% | 2 |
+| b3d7880f | 4,456 | 2.82 | 4,768: bounded-stale stock, 1.8% | 3 |
+
+**The goal of 2 times is missed.** The median of 4,456 is 1.36 times the third run of 0.3.0, the only one near its earlier results of about 3,000.
+The ratio of the medians, 5.0, is not a gain. The host disturbed the first run. The second took 4.78 ms per checkout at 2,700 a second, where the third took 4.00, and the cause is not known.
+
+- The timeout ended the first run of 0.3.0 during its search, and the second during the final `check shop`. The other four passed that check.
+- Bounded-stale stock reads now miss first. At the sustained rate their p99 was 3.5 to 4.9 ms, and that of local checkouts 16.4 to 22.5 ms.
+- In the first run of b3d7880f, the trials at 4,820 and 4,505 both ended after 1 s, with an operation of eu-west slow every time. The cause is not known.
+- In the first two runs of each commit, 7,272 to 39,091 operations of the 20 s warm-up failed with `53000`. It starts a new cluster at the full first rate.
