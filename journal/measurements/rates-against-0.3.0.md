@@ -4,12 +4,12 @@ Three searches of each commit alternated on an otherwise idle 32-vCPU AMD EPYC v
 0.3.0 (16e7a3ae) has [the corrected simulator](zones-and-search.md), and the newer commit's driver loads both. No trial had a wrong answer.
 
 ```sh
-DRIVER=NEW_BINARY timeout 340 test/benchmark/sustained-rate.sh SERVER_BINARY SETUP FIRST_RATE
+DRIVER=NEW_BINARY timeout SECONDS test/benchmark/sustained-rate.sh SERVER_BINARY SETUP FIRST_RATE
 ```
 
 ## Five regions on 15 cores
 
-The first rates were 2,700 for 0.3.0 and 4,200 for b3d7880f. The rows are in the order of the runs.
+The first rates were 2,700 for 0.3.0 and 4,200 for b3d7880f, and the timeout was 340 s. The rows are in the order of the runs.
 
 | Commit | Held for 60 s | CPU per checkout, ms | Lowest miss of a long trial, with its share of slow operations | CPU time that the host withheld, s |
 | --- | --- | --- | --- | --- |
@@ -27,3 +27,25 @@ The ratio of the medians, 5.0, is not a gain. The host disturbed the first run. 
 - Bounded-stale stock reads now miss first. At the sustained rate their p99 was 3.5 to 4.9 ms, and that of local checkouts 16.4 to 22.5 ms.
 - In the first run of b3d7880f, the trials at 4,820 and 4,505 both ended after 1 s, with an operation of eu-west slow every time. The cause is not known.
 - In the first two runs of each commit, 7,272 to 39,091 operations of the 20 s warm-up failed with `53000`. It starts a new cluster at the full first rate.
+
+## Nine nodes with zones on 9 cores
+
+The first rates were 500 for 0.3.0 and 1,200 for 007c334f, and the timeout was 280 s. Local checkouts were the worst operation of every long trial that missed.
+
+| Commit | Held for 60 s | CPU per checkout, ms | Lowest miss of a long trial, with its share of slow checkouts | CPU time that the host withheld, s |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | None before the timeout | | 466: 1.1% | 42 |
+| 007c334f | None before the timeout | | 1,192: 1.7% | 47 |
+| 0.3.0 | 438 | 9.59 | 469: 1.2% | 6 |
+| 007c334f | 1,365 | 4.64 | 1,461: 4.8% | 3 |
+| 0.3.0 | At least 166 | 13.69 | 218: 1.9% | 78 |
+| 007c334f | 1,368 | 4.47 | 1,464: 1.5% | 1 |
+
+**The goal of 4 times is missed.** The three complete searches give 3.1 times, from one run of 0.3.0. They passed `check shop`; the timeout ended the others before it.
+
+At the sustained rate both commits have a checkout p50 of about 14 ms and a p99 of 24.6 to 24.8 ms. The servers of 007c334f then use about 70% of their cores.
+Its share of slow checkouts rises slowly: two of three trials of 5 s at 1,778 a second had about 2%, and the third 1.2%.
+
+## Not measured
+
+Five regions with uniform products, and five regions with zones.
