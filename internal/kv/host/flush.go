@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -73,7 +74,8 @@ func (r *Replica) roundFlushTimestamp(through hlc.Timestamp) hlc.Timestamp {
 	bytesPerInterval := r.state.Versions.ByteCount() / int(protocol.FlushDelay/flushInterval)
 	r.mutex.RUnlock()
 	intervalCount := min(maxFlushBytes/(bytesPerInterval+1), maxFlushedIntervalCount)
-	if intervalCount <= 1 {
+	// The global group has few writes, and its replicas keep checkpoints at the same log positions.
+	if intervalCount <= 1 || r.state.Group.ID == kv.GlobalGroup {
 		return through
 	}
 	phase := (hlc.Timestamp(r.state.Group.ID) + hlc.Timestamp(r.host.Node)) * hlc.Timestamp(flushInterval)
