@@ -9,7 +9,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
@@ -29,7 +29,7 @@ const (
 // cursor reads the change log of one group ahead of its stream.
 type cursor struct {
 	stream *Stream
-	group  kv.GroupID
+	group  clusterid.GroupID
 	cancel context.CancelFunc
 	// drained has a token once the stream has taken changes.
 	drained chan struct{}
@@ -75,7 +75,7 @@ func (c *cursor) isFull(pageBytes int) bool {
 func (c *cursor) run(ctx context.Context) {
 	h := c.stream.host
 	request := changelog.ReadRequest{Group: c.group, After: c.fetched, Filter: c.stream.filter}
-	isTrimmed := map[kv.NodeID]bool{}
+	isTrimmed := map[clusterid.NodeID]bool{}
 	for attempt := 0; ctx.Err() == nil; {
 		view := h.GetTopology()
 		request.MaxBytes = min(max(readAheadBytes/len(view.Groups), minPageBytes), maxPageBytes)
@@ -89,8 +89,8 @@ func (c *cursor) run(ctx context.Context) {
 		nodes := view.Groups[c.group].Voters
 		if len(nodes) == 0 {
 			return
-		} else if c.group == kv.GlobalGroup || slices.Contains(nodes, h.Node) {
-			nodes = slices.Concat([]kv.NodeID{h.Node}, nodes)
+		} else if c.group == clusterid.GlobalGroup || slices.Contains(nodes, h.Node) {
+			nodes = slices.Concat([]clusterid.NodeID{h.Node}, nodes)
 		}
 		node := nodes[attempt%len(nodes)]
 		response, changes, err := c.readPage(ctx, node, &request)
@@ -101,7 +101,7 @@ func (c *cursor) run(ctx context.Context) {
 			continue
 		}
 		isTrimmed[node] = response.IsTrimmed
-		if !slices.ContainsFunc(nodes, func(other kv.NodeID) bool { return !isTrimmed[other] }) {
+		if !slices.ContainsFunc(nodes, func(other clusterid.NodeID) bool { return !isTrimmed[other] }) {
 			c.addChanges(nil, request.After, &GapError{fmt.Sprintf("no voter of group %d has retained them", c.group)})
 			return
 		}
@@ -111,7 +111,7 @@ func (c *cursor) run(ctx context.Context) {
 }
 
 func (c *cursor) readPage(
-	ctx context.Context, node kv.NodeID, request *changelog.ReadRequest,
+	ctx context.Context, node clusterid.NodeID, request *changelog.ReadRequest,
 ) (response changelog.ReadResponse, changes []Change, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()

@@ -14,10 +14,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/kvrow"
 )
 
 // MaxFeedCount bounds the rows that every flush reads.
@@ -27,7 +29,7 @@ const MaxFeedCount = 256
 type Feed struct {
 	Name string
 	// Homes, unless empty, limits the feed. It always has the changes of the global group.
-	Homes []kv.RegionID `json:",omitempty"`
+	Homes []clusterid.RegionID `json:",omitempty"`
 	// IncludesIndexes retains the changes of secondary indexes too.
 	IncludesIndexes bool `json:",omitempty"`
 	// QuotaBytes bounds the changes that one node retains. Zero stands for a tenth of that node's disk.
@@ -70,7 +72,7 @@ func getKey(name string) []byte {
 	return slices.Concat(changelog.FeedSpan.Start, []byte{0}, []byte(name))
 }
 
-func (f *Feed) encode() (kv.Row, error) {
+func (f *Feed) encode() (kvrow.Row, error) {
 	var demand changelog.Demand
 	if f.InvalidReason == "" {
 		demand = changelog.Demand{Confirmed: f.Confirmed, IncludesIndexes: f.IncludesIndexes}
@@ -80,7 +82,7 @@ func (f *Feed) encode() (kv.Row, error) {
 }
 
 // decodeFeed returns nil for an absent row.
-func decodeFeed(row kv.Row) (*Feed, error) {
+func decodeFeed(row kvrow.Row) (*Feed, error) {
 	if row == nil {
 		return nil, nil
 	}
@@ -105,8 +107,8 @@ func decodeFeeds(pairs []kv.Pair) (feeds []*Feed, err error) {
 func (s *Service) Update(ctx context.Context, name string, edit func(*Feed) (*Feed, error)) error {
 	key := getKey(name)
 	return kv.RunTransaction(ctx, s.Store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		var rows [1]kv.Row
-		if err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
+		var rows [1]kvrow.Row
+		if err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kvrow.AllColumns}, rows[:]); err != nil {
 			return err
 		}
 		current, err := decodeFeed(rows[0])
@@ -124,7 +126,7 @@ func (s *Service) Update(ctx context.Context, name string, edit func(*Feed) (*Fe
 		if err != nil || slices.Equal(row, rows[0]) {
 			return err
 		}
-		return txn.Put(key, row, kv.AllColumns)
+		return txn.Put(key, row, kvrow.AllColumns)
 	})
 }
 
@@ -179,7 +181,7 @@ func (s *Service) List(ctx context.Context) ([]*Feed, error) {
 	err := kv.RunTransaction(ctx, s.Store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		pairs = nil
 		for scans := []kv.Scan{{Span: changelog.FeedSpan}}; !scans[0].Done; pairs = append(pairs, scans[0].Pairs...) {
-			if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+			if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 				return err
 			}
 		}

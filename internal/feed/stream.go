@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/topology"
@@ -30,7 +30,7 @@ type Options struct {
 	// After is at or above the confirmed timestamp and the start of a feed that has Homes.
 	After hlc.Timestamp
 	// Homes, unless empty, limits the stream.
-	Homes []kv.RegionID
+	Homes []clusterid.RegionID
 	Shard Shard
 	// Indexes and SharedIndex are those of changelog.Filter. Without Indexes, a feed that does not include indexes
 	// still yields some of their entries.
@@ -57,7 +57,7 @@ type Stream struct {
 	filter changelog.Filter
 	// position follows the changes that Next has returned.
 	position changelog.Position
-	cursors  map[kv.GroupID]*cursor
+	cursors  map[clusterid.GroupID]*cursor
 	// advanced has a token once a cursor has changed.
 	advanced   chan struct{}
 	goroutines sync.WaitGroup
@@ -67,7 +67,7 @@ type Stream struct {
 func (s *Service) Open(options Options) *Stream {
 	return &Stream{
 		host: s.Host, position: changelog.Position{Timestamp: options.After},
-		cursors: map[kv.GroupID]*cursor{}, advanced: make(chan struct{}, 1),
+		cursors: map[clusterid.GroupID]*cursor{}, advanced: make(chan struct{}, 1),
 		filter: changelog.Filter{
 			Homes: changelog.NewHomeSet(options.Homes), Shard: options.Shard,
 			Indexes: options.Indexes, SharedIndex: options.SharedIndex,
@@ -120,7 +120,7 @@ func (s *Stream) findEnd() (changelog.Position, error) {
 	}
 	for id, group := range view.Groups {
 		home := group.Partition.Home
-		if !s.filter.Homes.Contains(home) && (home != kv.GlobalHome || s.filter.SharedIndex == 0) {
+		if !s.filter.Homes.Contains(home) && (home != clusterid.GlobalHome || s.filter.SharedIndex == 0) {
 			continue
 		}
 		if err := s.checkNotRecovered(view, group); err != nil {
@@ -144,7 +144,7 @@ func (s *Stream) findEnd() (changelog.Position, error) {
 }
 
 func (s *Stream) checkNotRecovered(view *topology.Topology, group *topology.Group) error {
-	if group.ID == kv.GlobalGroup || !view.IsFenced(group.ID) ||
+	if group.ID == clusterid.GlobalGroup || !view.IsFenced(group.ID) ||
 		len(group.Voters) == 0 && s.position.GetResolved() >= view.GetFence(group.ID).Time {
 		return nil
 	}
@@ -152,7 +152,7 @@ func (s *Stream) checkNotRecovered(view *topology.Topology, group *topology.Grou
 		group.ID, view.GetRegionName(group.Partition.Home))}
 }
 
-func (s *Stream) getOrStartCursor(group kv.GroupID) *cursor {
+func (s *Stream) getOrStartCursor(group clusterid.GroupID) *cursor {
 	if s.cursors[group] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		started := &cursor{stream: s, group: group, cancel: cancel, fetched: s.position, drained: make(chan struct{}, 1)}
@@ -162,7 +162,7 @@ func (s *Stream) getOrStartCursor(group kv.GroupID) *cursor {
 	return s.cursors[group]
 }
 
-func (s *Stream) removeCursor(group kv.GroupID) {
+func (s *Stream) removeCursor(group clusterid.GroupID) {
 	if removed := s.cursors[group]; removed != nil {
 		removed.cancel()
 		delete(s.cursors, group)

@@ -13,9 +13,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -26,7 +29,7 @@ const feedName = "test"
 type replica struct {
 	t        *testing.T
 	cluster  *servertest.Cluster
-	rows     map[string]kv.Row
+	rows     map[string]kvrow.Row
 	prefixes map[string]bool
 	resolved hlc.Timestamp
 	// changeCount counts the changes of user tables.
@@ -40,12 +43,12 @@ func runWithFeed(t *testing.T, options servertest.Options, created feed.Feed, te
 		created.Name = feedName
 		start, err := cluster.GetServer(1).Feeds().Create(t.Context(), created)
 		testutil.RequireNoError(t, err)
-		test(t, cluster, &replica{t: t, cluster: cluster, rows: map[string]kv.Row{}, prefixes: map[string]bool{}, resolved: start})
+		test(t, cluster, &replica{t: t, cluster: cluster, rows: map[string]kvrow.Row{}, prefixes: map[string]bool{}, resolved: start})
 	})
 }
 
 // readUntil resumes through node, and reads until ctx ends or the stream has passed end.
-func (r *replica) readUntil(ctx context.Context, node kv.NodeID, end hlc.Timestamp) error {
+func (r *replica) readUntil(ctx context.Context, node clusterid.NodeID, end hlc.Timestamp) error {
 	stream := r.cluster.GetServer(node).Feeds().Open(feed.Options{After: r.resolved})
 	defer stream.Close()
 	var pending []feed.Change
@@ -68,7 +71,7 @@ func (r *replica) readUntil(ctx context.Context, node kv.NodeID, end hlc.Timesta
 }
 
 func (r *replica) applyChange(change feed.Change) {
-	if keyspace := change.Key[2:kv.KeyspacePrefixLength]; bytes.Compare(keyspace, []byte{0, 0, 0, byte(kv.FirstUserKeyspace)}) < 0 {
+	if keyspace := change.Key[2:kvkey.KeyspacePrefixLength]; bytes.Compare(keyspace, []byte{0, 0, 0, byte(kvkey.FirstUserKeyspace)}) < 0 {
 		return
 	}
 	key := string(change.Key)
@@ -77,28 +80,28 @@ func (r *replica) applyChange(change feed.Change) {
 		r.t.Errorf("the change of %x has the old row %x, expected %x", change.Key, change.Old, previous)
 	}
 	r.changeCount++
-	r.prefixes[key[:kv.IndexPrefixLength]] = true
+	r.prefixes[key[:kvkey.IndexPrefixLength]] = true
 	if r.rows[key] = change.New; change.New == nil {
 		delete(r.rows, key)
 	}
 }
 
-func (r *replica) catchUp(node kv.NodeID) error {
+func (r *replica) catchUp(node clusterid.NodeID) error {
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	defer cancel()
 	return r.readUntil(ctx, node, hlc.Timestamp(time.Now().Add(time.Second).UnixNano()))
 }
 
 // checkRows catches up through node, and compares the rows with those of the cluster.
-func (r *replica) checkRows(node kv.NodeID) {
+func (r *replica) checkRows(node clusterid.NodeID) {
 	r.t.Helper()
 	testutil.RequireNoError(r.t, r.catchUp(node))
-	expected := map[string]kv.Row{}
+	expected := map[string]kvrow.Row{}
 	session := r.cluster.GetStore(node).NewSession()
 	testutil.RequireNoError(r.t, kv.RunTransaction(r.t.Context(), session, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		for prefix := range r.prefixes {
-			for scans := []kv.Scan{{Span: kv.PrefixSpan([]byte(prefix))}}; !scans[0].Done; {
-				if err := txn.Scan(r.t.Context(), scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+			for scans := []kv.Scan{{Span: kvkey.PrefixSpan([]byte(prefix))}}; !scans[0].Done; {
+				if err := txn.Scan(r.t.Context(), scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 					return err
 				}
 				for _, pair := range scans[0].Pairs {
@@ -108,7 +111,7 @@ func (r *replica) checkRows(node kv.NodeID) {
 		}
 		return nil
 	}))
-	if len(expected) == 0 || !maps.EqualFunc(r.rows, expected, func(a, b kv.Row) bool { return bytes.Equal(a, b) }) {
+	if len(expected) == 0 || !maps.EqualFunc(r.rows, expected, func(a, b kvrow.Row) bool { return bytes.Equal(a, b) }) {
 		r.t.Errorf("the stream gives %d rows, which differ from the cluster's %d", len(r.rows), len(expected))
 	}
 }
@@ -137,7 +140,7 @@ func drawTransaction(random *rand.Rand) string {
 }
 
 // startWriters ignores errors, since the stream is compared with whatever has committed.
-func startWriters(t *testing.T, cluster *servertest.Cluster, nodes ...kv.NodeID) (stop func()) {
+func startWriters(t *testing.T, cluster *servertest.Cluster, nodes ...clusterid.NodeID) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	for index, node := range nodes {
@@ -174,7 +177,7 @@ func TestS33StreamHasEveryCommitAcrossMovesAndFailures(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			cluster.WaitUntilReady(cluster.ListNodes()...)
 			if round != 3 {
-				testutil.RequireNoError(t, reader.catchUp(kv.NodeID(round+1)))
+				testutil.RequireNoError(t, reader.catchUp(clusterid.NodeID(round+1)))
 				testutil.RequireNoError(t, cluster.GetServer(1).Feeds().Confirm(t.Context(), feedName, reader.resolved))
 			}
 		}
@@ -271,7 +274,7 @@ func TestS33GroupRetiresOnlyAfterItsChangesAreConfirmed(t *testing.T) {
 	runWithFeed(t, oneRegion, feed.Feed{}, func(t *testing.T, cluster *servertest.Cluster, reader *replica) {
 		connection, registry := cluster.Connect(1), cluster.GetServer(1).Placement().Registry
 		servertest.Execute(t, connection, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
-		source := servertest.QueryValue[kv.GroupID](t, connection, "SELECT regionsql.move_range('t', 1)")
+		source := servertest.QueryValue[clusterid.GroupID](t, connection, "SELECT regionsql.move_range('t', 1)")
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, connection, "UPDATE t SET n = 2")
 		servertest.Execute(t, connection, "SELECT regionsql.move_range('t', 1)")

@@ -11,7 +11,7 @@ import (
 
 	"regionsql/internal/certs"
 	"regionsql/internal/certs/certstest"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -26,7 +26,7 @@ func TestExpiredCertificateFailsReadinessUntilItsRenewal(t *testing.T) {
 		certificates, err := certs.LoadNode(directory)
 		testutil.RequireNoError(t, err)
 		cluster := servertest.StartUninitialized(t, servertest.Options{
-			NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) { config.Certificates = certificates },
+			NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) { config.Certificates = certificates },
 		})
 		config := cluster.GetInitConfig()
 		config.TLS = certificates.PeerConfig()

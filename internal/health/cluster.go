@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -16,7 +16,7 @@ import (
 type Diagnosis struct {
 	view *topology.Topology
 	// byNode has an entry for each node that answered.
-	byNode map[kv.NodeID]Problems
+	byNode map[clusterid.NodeID]Problems
 }
 
 func (m *Monitor) serveDiagnosis(request transport.Request) {
@@ -28,7 +28,7 @@ func (m *Monitor) serveDiagnosis(request transport.Request) {
 
 // DiagnoseCluster asks every node for its problems.
 func (m *Monitor) DiagnoseCluster(ctx context.Context) Diagnosis {
-	diagnosis := Diagnosis{m.Placement.Registry.Get(), map[kv.NodeID]Problems{}}
+	diagnosis := Diagnosis{m.Placement.Registry.Get(), map[clusterid.NodeID]Problems{}}
 	for node, reply := range m.Placement.Host.PollNodes(ctx, diagnosis.view.ListNodes(), protocol.MethodDiagnose, nil) {
 		var problems Problems
 		if err := json.Unmarshal(reply, &problems); err == nil {
@@ -39,19 +39,19 @@ func (m *Monitor) DiagnoseCluster(ctx context.Context) Diagnosis {
 }
 
 // IsReady reports whether node answered, and passes its readiness check.
-func (d Diagnosis) IsReady(node kv.NodeID) bool {
+func (d Diagnosis) IsReady(node clusterid.NodeID) bool {
 	return d.hasAnswered(node) && d.byNode[node].CheckReady() == nil
 }
 
-func (d Diagnosis) hasAnswered(node kv.NodeID) bool {
+func (d Diagnosis) hasAnswered(node clusterid.NodeID) bool {
 	_, hasAnswered := d.byNode[node]
 	return hasAnswered
 }
 
 // Summarize returns each problem once, causes first. Failed links are combined by their pair of regions.
 func (d Diagnosis) Summarize() Problems {
-	summary, linkEnds := Problems{}, map[[2]kv.RegionID][]kv.NodeID{}
-	var silentNodes []kv.NodeID
+	summary, linkEnds := Problems{}, map[[2]clusterid.RegionID][]clusterid.NodeID{}
+	var silentNodes []clusterid.NodeID
 	for _, node := range d.view.ListNodes() {
 		if !d.hasAnswered(node.ID) {
 			silentNodes = append(silentNodes, node.ID)
@@ -64,7 +64,7 @@ func (d Diagnosis) Summarize() Problems {
 			// A peer that answers this node is running, so the fault is in the link.
 			if peer := problem.Nodes[len(problem.Nodes)-1]; d.hasAnswered(peer) {
 				peerRegion := d.view.Nodes[peer].Region
-				regions := [2]kv.RegionID{min(node.Region, peerRegion), max(node.Region, peerRegion)}
+				regions := [2]clusterid.RegionID{min(node.Region, peerRegion), max(node.Region, peerRegion)}
 				linkEnds[regions] = append(linkEnds[regions], node.ID, peer)
 			}
 		}

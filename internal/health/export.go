@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
@@ -25,7 +25,7 @@ type RegionExport struct {
 }
 
 // DescribeExport asks no other node.
-func (m *Monitor) DescribeExport(region kv.RegionID) RegionExport {
+func (m *Monitor) DescribeExport(region clusterid.RegionID) RegionExport {
 	view := m.Placement.Registry.Get()
 	host, policy := m.Placement.Host, view.GetExportPolicy(region)
 	frontier := host.GetLoggedFrontier(region)
@@ -76,7 +76,7 @@ func (m *Monitor) describeGroupExport(view *topology.Topology, group *topology.G
 }
 
 // ListExcludedTables returns the sorted, qualified names of the tables whose rows in region have no copy elsewhere.
-func ListExcludedTables(catalog *schema.Catalog, view *topology.Topology, region kv.RegionID) []string {
+func ListExcludedTables(catalog *schema.Catalog, view *topology.Topology, region clusterid.RegionID) []string {
 	names := []string{}
 	for _, relation := range catalog.ListBaseTables() {
 		partition := relation.Locality.Partition

@@ -5,7 +5,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -16,7 +16,7 @@ func (m *Monitor) diagnoseFeeds(view *topology.Topology) (problems Problems) {
 		if usage.InvalidReason != "" {
 			problems = append(problems, Problem{Kind: FeedInvalidated, Message: usage.Feed + " was invalidated because " + usage.InvalidReason})
 		} else if usage.NeedsAlert() {
-			problems = append(problems, Problem{Kind: FeedNearQuota, Nodes: []kv.NodeID{node}, Message: fmt.Sprintf(
+			problems = append(problems, Problem{Kind: FeedNearQuota, Nodes: []clusterid.NodeID{node}, Message: fmt.Sprintf(
 				"%s retains %s for %s, whose quota is %s", formatNodes(view, node), humanize.IBytes(usage.RetainedBytes), usage.Feed,
 				humanize.IBytes(usage.QuotaBytes))})
 		}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -17,7 +17,7 @@ const minFaultDuration = 2 * time.Second
 
 type faultKey struct {
 	kind  Kind
-	group kv.GroupID
+	group clusterid.GroupID
 }
 
 type faultStart struct {
@@ -37,11 +37,11 @@ type logPosition struct {
 func (m *Monitor) diagnoseGroups() (problems Problems) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	view, positions := m.Placement.Registry.Get(), map[kv.GroupID]logPosition{}
+	view, positions := m.Placement.Registry.Get(), map[clusterid.GroupID]logPosition{}
 	for _, status := range m.Placement.Replication.GetStatus() {
 		positions[status.Group] = logPosition{status.AppliedIndex, status.Closed}
 	}
-	states := map[kv.GroupID]replication.GroupHealth{}
+	states := map[clusterid.GroupID]replication.GroupHealth{}
 	for _, state := range m.Placement.Replication.GetHealth().Groups {
 		states[state.Group] = state
 	}
@@ -95,7 +95,7 @@ func (m *Monitor) describeGroup(
 			message += " by " + formatNodes(view, state.AwaitedNodes...)
 		}
 		problems = append(problems, Problem{
-			Kind: VoteWithheld, Nodes: []kv.NodeID{host.Node}, Group: group.ID, Message: message, BlocksReadiness: true,
+			Kind: VoteWithheld, Nodes: []clusterid.NodeID{host.Node}, Group: group.ID, Message: message, BlocksReadiness: true,
 		})
 	}
 	if state.IsUnavailable {

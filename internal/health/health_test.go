@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -30,7 +30,7 @@ type testCluster struct {
 	connection *pgx.Conn
 }
 
-func runWithCluster(t *testing.T, configure func(kv.NodeID, *server.Config), test func(testCluster)) {
+func runWithCluster(t *testing.T, configure func(clusterid.NodeID, *server.Config), test func(testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Configure: configure})
@@ -54,7 +54,7 @@ func fetchText(t *testing.T, transport *http.Transport, url string) (statusCode 
 	return response.StatusCode, string(body)
 }
 
-func (c testCluster) expectResponse(node kv.NodeID, path string, expectedCode int, expectedText string) {
+func (c testCluster) expectResponse(node clusterid.NodeID, path string, expectedCode int, expectedText string) {
 	c.t.Helper()
 	code, text := fetchText(c.t, &http.Transport{DialContext: c.Dial}, "http://"+servertest.GetHost(node)+path)
 	if code != expectedCode || !strings.Contains(text, expectedText) {
@@ -62,21 +62,21 @@ func (c testCluster) expectResponse(node kv.NodeID, path string, expectedCode in
 	}
 }
 
-func (c testCluster) expectReady(nodes ...kv.NodeID) {
+func (c testCluster) expectReady(nodes ...clusterid.NodeID) {
 	c.t.Helper()
 	for _, node := range nodes {
 		c.expectResponse(node, "/health/ready", http.StatusOK, "ready")
 	}
 }
 
-func (c testCluster) expectNotReady(node kv.NodeID, reason string) {
+func (c testCluster) expectNotReady(node clusterid.NodeID, reason string) {
 	c.t.Helper()
 	c.expectResponse(node, "/health/ready", http.StatusServiceUnavailable, reason)
 	c.expectMetric(node, "regionsql_ready 0")
 	c.expectProblem(reason)
 }
 
-func (c testCluster) expectMetric(node kv.NodeID, sample string) {
+func (c testCluster) expectMetric(node clusterid.NodeID, sample string) {
 	c.t.Helper()
 	c.expectResponse(node, "/metrics", http.StatusOK, sample)
 }
@@ -138,7 +138,7 @@ func TestRelayedLinkIsReportedAndLeavesEveryNodeReady(t *testing.T) {
 func TestFailoverLeavesTheOtherNodesReady(t *testing.T) {
 	runWithCluster(t, nil, func(c testCluster) {
 		const query = "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'orders'"
-		leader := kv.NodeID(servertest.QueryValue[int](c.t, c.connection, query))
+		leader := clusterid.NodeID(servertest.QueryValue[int](c.t, c.connection, query))
 		c.Kill(leader)
 		for range 10 * detectionTime / time.Second {
 			time.Sleep(time.Second / 10)
@@ -154,7 +154,7 @@ func TestFailoverLeavesTheOtherNodesReady(t *testing.T) {
 }
 
 func TestNodeThatWithholdsItsVoteIsNotReady(t *testing.T) {
-	rebootAtEachStart := func(_ kv.NodeID, config *server.Config) { config.LogMarker = nil }
+	rebootAtEachStart := func(_ clusterid.NodeID, config *server.Config) { config.LogMarker = nil }
 	runWithCluster(t, rebootAtEachStart, func(c testCluster) {
 		c.Kill(9)
 		c.Restart(8)
@@ -190,8 +190,8 @@ func TestRegionWithoutItsDataIsNotReady(t *testing.T) {
 func TestNodeThatCannotReachItsLeadersIsNotReady(t *testing.T) {
 	runWithCluster(t, nil, func(c testCluster) {
 		withoutReplica := c.AddNode("eu-west")
-		for _, from := range []kv.NodeID{9, withoutReplica} {
-			for _, to := range []kv.NodeID{7, 8} {
+		for _, from := range []clusterid.NodeID{9, withoutReplica} {
+			for _, to := range []clusterid.NodeID{7, 8} {
 				c.Network.SetBlocked(servertest.GetHost(from), servertest.GetHost(to), true)
 				c.Network.SetBlocked(servertest.GetHost(to), servertest.GetHost(from), true)
 			}
@@ -211,7 +211,7 @@ func TestNodeWithAStalledDiskIsNotReady(t *testing.T) {
 		}
 		return nil
 	})
-	runWithCluster(t, func(id kv.NodeID, config *server.Config) {
+	runWithCluster(t, func(id clusterid.NodeID, config *server.Config) {
 		if id == 7 {
 			config.FS = errorfs.Wrap(config.FS, stallSyncs)
 		}

@@ -16,8 +16,8 @@ import (
 
 	"regionsql/internal/certs"
 	"regionsql/internal/certs/certstest"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -38,7 +38,7 @@ func TestSecureNodeWithoutAQuorumServesTheMetricsOfTheAlertRules(t *testing.T) {
 		certificates, err := certs.LoadNode(directory)
 		testutil.RequireNoError(t, err)
 		cluster := servertest.StartUninitialized(t, servertest.Options{
-			NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) { config.Certificates = certificates },
+			NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) { config.Certificates = certificates },
 		})
 		config := cluster.GetInitConfig()
 		config.TLS = certificates.PeerConfig()
@@ -85,7 +85,7 @@ func TestLockWaitersAreCountedWhileTheyWait(t *testing.T) {
 			result <- err
 		}()
 		time.Sleep(time.Second)
-		c.expectMetric(kv.NodeID(location[0]), fmt.Sprintf(`regionsql_lock_waiters{group="%d"} 1`, location[1]))
+		c.expectMetric(clusterid.NodeID(location[0]), fmt.Sprintf(`regionsql_lock_waiters{group="%d"} 1`, location[1]))
 		servertest.Execute(c.t, c.connection, "ROLLBACK")
 		testutil.RequireNoError(c.t, <-result)
 	})

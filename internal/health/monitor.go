@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/jobs"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
@@ -68,7 +68,7 @@ func (m *Monitor) diagnoseMachine(ctx context.Context, view *topology.Topology) 
 	host := m.Placement.Host
 	addProblem := func(kind Kind, predicate string) {
 		problems = append(problems, Problem{
-			Kind: kind, Nodes: []kv.NodeID{host.Node}, Message: formatNodes(view, host.Node) + " " + predicate,
+			Kind: kind, Nodes: []clusterid.NodeID{host.Node}, Message: formatNodes(view, host.Node) + " " + predicate,
 			BlocksReadiness: kind != NetworkSlow && kind != DiskFull && kind != ClockUnsynchronized,
 		})
 	}
@@ -120,10 +120,10 @@ func (m *Monitor) diagnoseLinks(view *topology.Topology) (problems Problems) {
 	return problems
 }
 
-func newUnreachableProblem(view *topology.Topology, nodes ...kv.NodeID) Problem {
+func newUnreachableProblem(view *topology.Topology, nodes ...clusterid.NodeID) Problem {
 	return Problem{Kind: NodeUnreachable, Nodes: nodes, Message: "no answer from " + formatNodes(view, nodes...)}
 }
 
-func newLinkProblem(view *topology.Topology, ends ...kv.NodeID) Problem {
+func newLinkProblem(view *topology.Topology, ends ...clusterid.NodeID) Problem {
 	return Problem{Kind: LinkDown, Nodes: ends, Message: "the link between " + formatNodes(view, ends...) + " is down"}
 }

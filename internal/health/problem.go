@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -47,16 +47,16 @@ var Kinds = []Kind{
 type Problem struct {
 	Kind Kind `json:"kind"`
 	// Nodes are the nodes at fault, or the ends of a link.
-	Nodes []kv.NodeID `json:"nodes"`
+	Nodes []clusterid.NodeID `json:"nodes"`
 	// Group is zero unless the problem concerns one group.
-	Group   kv.GroupID `json:"group"`
-	Message string     `json:"message"`
+	Group   clusterid.GroupID `json:"group"`
+	Message string            `json:"message"`
 	// BlocksReadiness is set if the node that reports the problem should get no clients.
 	BlocksReadiness bool `json:"blocksReadiness"`
 }
 
 // isLagOf reports whether p, which reporter has diagnosed, says that reporter's own replica lacks entries.
-func (p Problem) isLagOf(reporter kv.NodeID) bool {
+func (p Problem) isLagOf(reporter clusterid.NodeID) bool {
 	return p.Kind == GroupUnderReplicated && slices.Contains(p.Nodes, reporter)
 }
 
@@ -75,11 +75,11 @@ func (p Problems) CheckReady() error {
 }
 
 // formatNodes returns a text such as "nodes 1, 2 (us-east) and node 7 (eu-west)".
-func formatNodes(view *topology.Topology, nodes ...kv.NodeID) string {
+func formatNodes(view *topology.Topology, nodes ...clusterid.NodeID) string {
 	var parts []string
 	for index, region := range view.Regions {
 		var numbers []string
-		for _, node := range view.ListRegionNodes(kv.RegionID(index + 1)) {
+		for _, node := range view.ListRegionNodes(clusterid.RegionID(index + 1)) {
 			if slices.Contains(nodes, node.ID) {
 				numbers = append(numbers, fmt.Sprint(node.ID))
 			}
@@ -98,6 +98,6 @@ func formatGroup(view *topology.Topology, group *topology.Group) string {
 }
 
 // hasQuorum reports whether a majority of voters is not among lostVoters.
-func hasQuorum(voters, lostVoters []kv.NodeID) bool {
+func hasQuorum(voters, lostVoters []clusterid.NodeID) bool {
 	return 2*len(lostVoters) < len(voters)
 }

@@ -7,18 +7,18 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
 
 // CheckStoppable returns 55000 if a group would have no quorum, or too few witnesses, without node.
-func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
+func (m *Monitor) CheckStoppable(ctx context.Context, node clusterid.NodeID) error {
 	diagnosis, reports := m.DiagnoseCluster(ctx), m.Placement.CollectReports(ctx)
 	view := diagnosis.view
 	for _, group := range view.ListGroups() {
-		keepsVoting := func(voter kv.NodeID) bool {
+		keepsVoting := func(voter clusterid.NodeID) bool {
 			if voter == node || reports[voter] == nil || !diagnosis.canVote(voter, group.ID) {
 				return false
 			}
@@ -26,7 +26,7 @@ func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 			return role == replication.RoleLeader || role == replication.RoleFollower
 		}
 		// During a move the group needs a quorum of its present voters, and later one of the listed voters.
-		for _, voters := range [][]kv.NodeID{findRaftVoters(reports, group.ID), group.Voters} {
+		for _, voters := range [][]clusterid.NodeID{findRaftVoters(reports, group.ID), group.Voters} {
 			lostVoters := diagnosis.listLostVoters(voters, keepsVoting, node)
 			isNeeded := slices.Contains(voters, node) ||
 				hasQuorum(voters, diagnosis.listLostVoters(voters, keepsVoting, 0))
@@ -54,9 +54,9 @@ func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 // countWitnessRegions returns the number of regions with a working witness of group that is neither stoppedNode nor
 // drained.
 func countWitnessRegions(
-	view *topology.Topology, group *topology.Group, reports placement.Reports, stoppedNode kv.NodeID,
+	view *topology.Topology, group *topology.Group, reports placement.Reports, stoppedNode clusterid.NodeID,
 ) int {
-	regions := map[kv.RegionID]bool{}
+	regions := map[clusterid.RegionID]bool{}
 	for _, id := range group.Witnesses {
 		node := view.Nodes[id]
 		if id != stoppedNode && node.State != topology.Draining && reports[id].FindWitness(group.ID).IsContiguous {
@@ -69,11 +69,11 @@ func countWitnessRegions(
 // listLostVoters returns the voters whose votes the best-connected one lacks once stoppedNode, unless 0,
 // relays nothing.
 func (d Diagnosis) listLostVoters(
-	voters []kv.NodeID, keepsVoting func(kv.NodeID) bool, stoppedNode kv.NodeID,
-) []kv.NodeID {
+	voters []clusterid.NodeID, keepsVoting func(clusterid.NodeID) bool, stoppedNode clusterid.NodeID,
+) []clusterid.NodeID {
 	fewest := voters
 	for _, leader := range voters {
-		lost := slices.DeleteFunc(slices.Clone(voters), func(voter kv.NodeID) bool {
+		lost := slices.DeleteFunc(slices.Clone(voters), func(voter clusterid.NodeID) bool {
 			return keepsVoting(leader) && keepsVoting(voter) && d.hasPath(leader, voter, stoppedNode)
 		})
 		if len(lost) < len(fewest) {
@@ -85,7 +85,7 @@ func (d Diagnosis) listLostVoters(
 
 // hasPath reports whether two nodes have a link, or a relay that is neither stoppedNode nor drained. As in the
 // transport, the traffic of a region does not leave it.
-func (d Diagnosis) hasPath(from, to, stoppedNode kv.NodeID) bool {
+func (d Diagnosis) hasPath(from, to, stoppedNode clusterid.NodeID) bool {
 	region := d.view.Nodes[from].Region
 	return d.hasLink(from, to) || slices.ContainsFunc(d.view.ListNodes(), func(relay *topology.Node) bool {
 		return relay.ID != stoppedNode && d.hasAnswered(relay.ID) && relay.State != topology.Draining &&
@@ -95,8 +95,8 @@ func (d Diagnosis) hasPath(from, to, stoppedNode kv.NodeID) bool {
 }
 
 // hasLink is true unless one of two nodes reports that it has no direct link to the other.
-func (d Diagnosis) hasLink(first, second kv.NodeID) bool {
-	reportsFailure := func(node, peer kv.NodeID) bool {
+func (d Diagnosis) hasLink(first, second clusterid.NodeID) bool {
+	reportsFailure := func(node, peer clusterid.NodeID) bool {
 		return slices.ContainsFunc(d.byNode[node], func(problem Problem) bool {
 			return (problem.Kind == LinkDown || problem.Kind == NodeUnreachable) && slices.Contains(problem.Nodes, peer)
 		})
@@ -105,7 +105,7 @@ func (d Diagnosis) hasLink(first, second kv.NodeID) bool {
 }
 
 // findRaftVoters returns the Raft configuration of the member of group that has applied the most entries.
-func findRaftVoters(reports placement.Reports, group kv.GroupID) []kv.NodeID {
+func findRaftVoters(reports placement.Reports, group clusterid.GroupID) []clusterid.NodeID {
 	var latest placement.ReplicaReport
 	for _, report := range reports {
 		replica := report.FindReplica(group)
@@ -118,7 +118,7 @@ func findRaftVoters(reports placement.Reports, group kv.GroupID) []kv.NodeID {
 
 // canVote is false for a drained node too, which still votes but is about to be stopped. A node with an expired
 // certificate cannot open the connections that a new leader needs.
-func (d Diagnosis) canVote(node kv.NodeID, group kv.GroupID) bool {
+func (d Diagnosis) canVote(node clusterid.NodeID, group clusterid.GroupID) bool {
 	if !d.hasAnswered(node) || d.view.Nodes[node].State == topology.Draining {
 		return false
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -41,7 +41,7 @@ func TestOnlyOneOfTwoConcurrentDrainsPasses(t *testing.T) {
 	})
 }
 
-func (c testCluster) expectDrainResult(node kv.NodeID, expectedState string) {
+func (c testCluster) expectDrainResult(node clusterid.NodeID, expectedState string) {
 	c.t.Helper()
 	_, err := c.connection.Exec(c.t.Context(), "SELECT regionsql.drain_node($1)", int(node))
 	if servertest.GetSQLState(err) != expectedState {
@@ -49,7 +49,7 @@ func (c testCluster) expectDrainResult(node kv.NodeID, expectedState string) {
 	}
 }
 
-func (c testCluster) blockLink(first, second kv.NodeID) {
+func (c testCluster) blockLink(first, second clusterid.NodeID) {
 	c.Network.SetBlocked(servertest.GetHost(first), servertest.GetHost(second), true)
 	c.Network.SetBlocked(servertest.GetHost(second), servertest.GetHost(first), true)
 	time.Sleep(detectionTime)

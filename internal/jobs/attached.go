@@ -11,10 +11,12 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
@@ -70,7 +72,7 @@ func (j *AttachedJob) createAndRun(
 		}
 		record.Id, record.IsAttached = id, true
 		j.record.Store(record)
-		return putActiveRecord(txn, record, kv.AllColumns)
+		return putActiveRecord(txn, record, kvrow.AllColumns)
 	})
 	if err != nil {
 		return err
@@ -119,7 +121,7 @@ func (j *AttachedJob) CommitBatch(
 
 // Finish runs publish in the transaction that ends the job, whose batches have written rows of homes. It waits and
 // fails like CommitBatch.
-func (j *AttachedJob) Finish(ctx context.Context, homes []kv.RegionID, publish func(kv.Txn) error) error {
+func (j *AttachedJob) Finish(ctx context.Context, homes []clusterid.RegionID, publish func(kv.Txn) error) error {
 	return j.runUnlessPaused(ctx, func(e *Execution) error {
 		e.homes = []*homeProgress{{totals: &jobspb.Totals{RowCount: j.rowCount.Load()}}}
 		for _, home := range homes {
@@ -167,7 +169,7 @@ func (r *Registry) superviseAttachedJob(ctx context.Context, id int64) {
 			return
 		}
 		isRunning := false
-		if holder := kv.NodeID(record.GetHolder()); err == nil && holder != r.node {
+		if holder := clusterid.NodeID(record.GetHolder()); err == nil && holder != r.node {
 			isRunning, err = r.probeHolder(ctx, holder, id)
 		}
 		if isRunning {
@@ -179,7 +181,7 @@ func (r *Registry) superviseAttachedJob(ctx context.Context, id int64) {
 	}
 }
 
-func (r *Registry) probeHolder(ctx context.Context, holder kv.NodeID, id int64) (isRunning bool, err error) {
+func (r *Registry) probeHolder(ctx context.Context, holder clusterid.NodeID, id int64) (isRunning bool, err error) {
 	request := binary.AppendVarint(nil, id)
 	reply, err := r.config.Router.Transport.Call(ctx, holder, transport.Foreground, protocol.MethodProbeJob, request)
 	return len(reply) > 0, err

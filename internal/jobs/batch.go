@@ -11,6 +11,8 @@ import (
 
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 const (
@@ -106,7 +108,7 @@ func (b *Batch) ReadRows(ctx context.Context, txn kv.Txn, options kv.ReadOptions
 	options = b.AdjustOptions(options)
 	pairs := make([]kv.Pair, 0, len(b.keys))
 	if len(b.keys) == maxBatchRows && options.Lock == kv.NoLock {
-		for scans := []kv.Scan{{Span: kv.Span{Start: b.keys[0], End: getNextKey(b.keys[maxBatchRows-1])}}}; !scans[0].Done; {
+		for scans := []kv.Scan{{Span: kvkey.Span{Start: b.keys[0], End: getNextKey(b.keys[maxBatchRows-1])}}}; !scans[0].Done; {
 			if err := txn.Scan(ctx, scans, options); err != nil {
 				return nil, err
 			}
@@ -116,7 +118,7 @@ func (b *Batch) ReadRows(ctx context.Context, txn kv.Txn, options kv.ReadOptions
 		}
 		return pairs, nil
 	}
-	rows := make([]kv.Row, len(b.keys))
+	rows := make([]kvrow.Row, len(b.keys))
 	err := txn.Get(ctx, b.keys, options, rows)
 	for i, row := range rows {
 		if row != nil {

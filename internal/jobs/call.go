@@ -8,13 +8,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
 )
 
 // CallWorker runs Kind.ServeCall on a node of home, and repeats it on others after a transient error. Calls with consecutive
 // slots start on different nodes. A replaced call may still be running. It is safe for concurrent use.
-func (e *Execution) CallWorker(ctx context.Context, home kv.RegionID, slot int, request proto.Message) error {
+func (e *Execution) CallWorker(ctx context.Context, home clusterid.RegionID, slot int, request proto.Message) error {
 	encoded, err := proto.MarshalOptions{}.MarshalAppend([]byte{}, request)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func (e *Execution) CallWorker(ctx context.Context, home kv.RegionID, slot int, 
 }
 
 // sendCall runs work here for the global home, which every node stores, and for a region that has been dropped.
-func (r *Registry) sendCall(ctx context.Context, home kv.RegionID, slot int, work *jobspb.WorkRequest) *jobspb.WorkResponse {
+func (r *Registry) sendCall(ctx context.Context, home clusterid.RegionID, slot int, work *jobspb.WorkRequest) *jobspb.WorkResponse {
 	if r.config.Router == nil {
 		return r.runWork(ctx, work)
 	}
@@ -59,6 +59,6 @@ func (w *worker) runCall(ctx context.Context) (err error) {
 }
 
 // DeclareWrites precedes the calls of CallWorker that write rows of home, so that Finish waits for their export (X2).
-func (e *Execution) DeclareWrites(home kv.RegionID) {
+func (e *Execution) DeclareWrites(home clusterid.RegionID) {
 	e.homes = append(e.homes, &homeProgress{home: home, startedAt: e.registry.readClock()})
 }

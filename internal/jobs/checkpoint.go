@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -31,7 +32,7 @@ type task struct {
 // homeProgress is the progress of an Execution in one home. Homes have separate checkpoints, so that the outage of
 // one does not keep the progress in the others from being saved.
 type homeProgress struct {
-	home kv.RegionID
+	home clusterid.RegionID
 	// startedAt precedes the batches of this Execution.
 	startedAt hlc.Timestamp
 
@@ -96,7 +97,7 @@ func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, newOutpu
 }
 
 // trackHome returns the progress in home, which is saved until ctx ends.
-func (e *Execution) trackHome(ctx context.Context, home kv.RegionID) *homeProgress {
+func (e *Execution) trackHome(ctx context.Context, home clusterid.RegionID) *homeProgress {
 	p := &homeProgress{home: home, startedAt: e.registry.readClock(), tasks: map[*task]bool{}, totals: new(jobspb.Totals)}
 	e.homes = append(e.homes, p)
 	e.background.Go(func() {
@@ -145,7 +146,7 @@ func (l lease) saveCheckpoint(ctx context.Context, p *homeProgress, checkpoint *
 }
 
 // loadCheckpoint returns nil if the job has saved none for home.
-func (l lease) loadCheckpoint(ctx context.Context, home kv.RegionID) (checkpoint *jobspb.Checkpoint, outputs [][]byte, err error) {
+func (l lease) loadCheckpoint(ctx context.Context, home clusterid.RegionID) (checkpoint *jobspb.Checkpoint, outputs [][]byte, err error) {
 	var rows []*jobspb.Outputs
 	err = l.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
 		if checkpoint, err = getMessage[jobspb.Checkpoint](ctx, txn, getCheckpointKey(l.record.Id, home), kv.NoLock); err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -32,14 +33,14 @@ type slowCluster struct {
 	*servertest.Cluster
 	t           *testing.T
 	rowCount    int
-	batchCounts map[kv.NodeID]*atomic.Int64
+	batchCounts map[clusterid.NodeID]*atomic.Int64
 }
 
 // runOnSlowCluster gives t batchCount batches in each region.
 func runOnSlowCluster(t *testing.T, options servertest.Options, batchCount int, test func(*testing.T, *slowCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &slowCluster{Cluster: servertest.Start(t, options), t: t, batchCounts: map[kv.NodeID]*atomic.Int64{}}
+		c := &slowCluster{Cluster: servertest.Start(t, options), t: t, batchCounts: map[clusterid.NodeID]*atomic.Int64{}}
 		for _, node := range c.ListNodes() {
 			count, turn := new(atomic.Int64), make(chan struct{}, 1)
 			c.batchCounts[node] = count
@@ -98,9 +99,9 @@ func (c *slowCluster) countBatches() (batchCount int64) {
 	return batchCount
 }
 
-func (c *slowCluster) findLeader(home string) kv.NodeID {
+func (c *slowCluster) findLeader(home string) clusterid.NodeID {
 	const query = "SELECT node_id FROM regionsql.replicas WHERE role = 'leader' AND home_region = $1"
-	return servertest.QueryValue[kv.NodeID](c.t, c.Connect(1), query, home)
+	return servertest.QueryValue[clusterid.NodeID](c.t, c.Connect(1), query, home)
 }
 
 func TestJobResumesFromItsCheckpointAfterTheLossOfANode(t *testing.T) {
@@ -163,7 +164,7 @@ func TestRegionsWorkInParallelAndOutlastAnOutage(t *testing.T) {
 
 // While the change lasts, each insert checks the new index in eu-west.
 func TestLongOutageRollsBackASchemaChange(t *testing.T) {
-	for gateway, expectedCode := range map[kv.NodeID]string{2: pgerror.RegionUnavailable, 3: pgerrcode.StatementCompletionUnknown} {
+	for gateway, expectedCode := range map[clusterid.NodeID]string{2: pgerror.RegionUnavailable, 3: pgerrcode.StatementCompletionUnknown} {
 		t.Run(fmt.Sprint("gateway ", gateway), func(t *testing.T) {
 			runOnSlowCluster(t, servertest.Options{NodesPerRegion: 1}, 2, func(t *testing.T, c *slowCluster) {
 				writer, outcome := c.Connect(1), startStatement(c.Connect(gateway), "CREATE UNIQUE INDEX ON t (code, upper(region))")
@@ -187,7 +188,7 @@ func TestOnlyTheClientGetsValuesOfUnreplicatedRowsInAnError(t *testing.T) {
 			WITH (home_region = 'eu-west', read_replicas = 0)`)
 		servertest.Execute(t, c.Connect(3), "INSERT INTO t VALUES (1, 'private'), (2, 'private')")
 		for i, change := range []string{"ALTER name TYPE int USING name::int", "ADD UNIQUE (name)", "ADD CHECK (name::int < 0)"} {
-			node := kv.NodeID(i + 1)
+			node := clusterid.NodeID(i + 1)
 			_, err := c.Connect(node).Exec(t.Context(), "ALTER TABLE t "+change)
 			if !strings.Contains(fmt.Sprintf("%#v", err), "private") {
 				t.Errorf("%s returned %#v, expected the value of the row", change, err)
@@ -256,7 +257,7 @@ func TestCancelledChangeLeavesNothingBehind(t *testing.T) {
 		expectCode(t, startStatement(operator, "SELECT regionsql.cancel_job(job_id)"+selectCollections), pgerrcode.ObjectNotInPrerequisiteState)
 		time.Sleep(75 * time.Second)
 		servertest.WaitUntilTrue(t, operator, 0, "SELECT count(*) = 4 AND bool_and(state = 'succeeded')"+selectCollections)
-		if entryCount := c.CountStoredRows(1, kv.GlobalGroup+1); entryCount != c.rowCount {
+		if entryCount := c.CountStoredRows(1, clusterid.GlobalGroup+1); entryCount != c.rowCount {
 			t.Errorf("the store has %d entries, expected %d", entryCount, c.rowCount)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -22,15 +23,15 @@ const (
 )
 
 // findCoordinator returns the presumed leader of the global group, or zero. Only progress depends on it.
-func (r *Registry) findCoordinator() kv.NodeID {
+func (r *Registry) findCoordinator() clusterid.NodeID {
 	if r.config.Router == nil {
 		return r.node
 	}
-	return r.config.Router.GetLeaderHint(kv.GlobalGroup)
+	return r.config.Router.GetLeaderHint(clusterid.GlobalGroup)
 }
 
 // GetCoordinator returns the node that presumably calls Kind.Run, or zero.
-func (r *Registry) GetCoordinator() kv.NodeID { return r.findCoordinator() }
+func (r *Registry) GetCoordinator() clusterid.NodeID { return r.findCoordinator() }
 
 // WakeCoordinator makes the coordinator look for work now. It is best effort and does not block.
 func (r *Registry) WakeCoordinator() {
@@ -173,7 +174,7 @@ func (r *Registry) acquireLease(ctx context.Context, id int64) (record *jobspb.R
 		record, err = getActiveRecord(ctx, txn, id, kv.NoLock)
 		switch {
 		case err != nil || record == nil:
-		case isRunnable(record) && kv.NodeID(record.Holder) == r.node:
+		case isRunnable(record) && clusterid.NodeID(record.Holder) == r.node:
 		case isRunnable(record) && r.findCoordinator() == r.node:
 			record.Holder = uint32(r.node)
 			err = putNextEpoch(txn, record)

@@ -10,8 +10,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // maxDescriptionLength, in characters, bounds the size of the history.
@@ -42,7 +44,7 @@ func DeriveID(kind string, subject ...any) int64 {
 	return int64(hash.Sum64()>>1 | 1)
 }
 
-func (d Definition) newRecord(gateway, holder kv.NodeID) (*jobspb.Record, error) {
+func (d Definition) newRecord(gateway, holder clusterid.NodeID) (*jobspb.Record, error) {
 	payload, err := proto.Marshal(d.Payload)
 	now := time.Now()
 	return &jobspb.Record{
@@ -55,12 +57,12 @@ func (d Definition) newRecord(gateway, holder kv.NodeID) (*jobspb.Record, error)
 	}, err
 }
 
-func (d Definition) putRecord(txn kv.Txn, gateway, holder kv.NodeID) error {
+func (d Definition) putRecord(txn kv.Txn, gateway, holder clusterid.NodeID) error {
 	record, err := d.newRecord(gateway, holder)
 	if err != nil {
 		return err
 	}
-	return putActiveRecord(txn, record, kv.AllColumns)
+	return putActiveRecord(txn, record, kvrow.AllColumns)
 }
 
 // Enqueue creates a job for which nobody waits, once txn commits. The coordinator finds it within scanInterval.

@@ -9,7 +9,8 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/memory"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // entry is an index entry, with the key of the row from which it was derived.
@@ -23,7 +24,7 @@ type entry struct {
 
 func (e *entry) getKey() []byte       { return e.data[:e.keyEnd] }
 func (e *entry) getSourceKey() []byte { return e.data[e.keyEnd:e.sourceKeyEnd] }
-func (e *entry) getValue() kv.Row     { return e.data[e.sourceKeyEnd:] }
+func (e *entry) getValue() kvrow.Row  { return e.data[e.sourceKeyEnd:] }
 
 func compareEntries(a, b entry) int {
 	for i, word := range a.leadingBytes {
@@ -49,11 +50,11 @@ type EntryList struct {
 }
 
 // Add copies an entry of the row at sourceKey. isUnique is set if another row can have key.
-func (l *EntryList) Add(sourceKey, key []byte, value kv.Row, isUnique bool) {
+func (l *EntryList) Add(sourceKey, key []byte, value kvrow.Row, isUnique bool) {
 	data := append(append(append(l.memory.Make(len(key)+len(sourceKey)+len(value)), key...), sourceKey...), value...)
 	added := entry{data: data, keyEnd: uint32(len(key)), sourceKeyEnd: uint32(len(key) + len(sourceKey))}
 	for i := range added.leadingBytes {
-		added.leadingBytes[i] = keylist.Abbreviate(key[min(kv.IndexPrefixLength+8*i, len(key)):])
+		added.leadingBytes[i] = keylist.Abbreviate(key[min(kvkey.IndexPrefixLength+8*i, len(key)):])
 	}
 	l.appendEntries(isUnique, added)
 	l.byteCount += len(data) + int(unsafe.Sizeof(added))
@@ -62,7 +63,7 @@ func (l *EntryList) Add(sourceKey, key []byte, value kv.Row, isUnique bool) {
 // appendEntries adds entries of one index.
 func (l *EntryList) appendEntries(isUnique bool, entries ...entry) {
 	position := slices.IndexFunc(l.indexes, func(index *indexEntries) bool {
-		return bytes.HasPrefix(index.entries[0].data, entries[0].data[:kv.IndexPrefixLength])
+		return bytes.HasPrefix(index.entries[0].data, entries[0].data[:kvkey.IndexPrefixLength])
 	})
 	if position < 0 {
 		position, l.indexes = len(l.indexes), append(l.indexes, new(indexEntries))

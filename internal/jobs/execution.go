@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 )
@@ -158,7 +159,7 @@ func (e *Execution) RecordWarning(ctx context.Context, warning error) {
 // Unless isTransient is set or the job cannot be rolled back, it also begins
 // the rollback. It reports whether the operation that has failed should be repeated.
 func (e *Execution) recordError(ctx context.Context, cause error, isTransient bool) (isRetried bool) {
-	var errorNode kv.NodeID
+	var errorNode clusterid.NodeID
 	if e.record.RedactsErrors {
 		if !isTransient {
 			e.registry.keepUnredactedError(e.record.Id, cause)
@@ -168,7 +169,7 @@ func (e *Execution) recordError(ctx context.Context, cause error, isTransient bo
 	return e.saveError(ctx, cause, isTransient, errorNode)
 }
 
-func (e *Execution) saveError(ctx context.Context, cause error, isTransient bool, errorNode kv.NodeID) (isRetried bool) {
+func (e *Execution) saveError(ctx context.Context, cause error, isTransient bool, errorNode clusterid.NodeID) (isRetried bool) {
 	err := e.registry.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		record, err := e.lockRecord(ctx, txn)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/schema"
@@ -78,7 +79,7 @@ func TestIndexUpgradeOutlastsALongOutage(t *testing.T) {
 func (c *slowCluster) stallExport(operator *pgx.Conn) {
 	servertest.Execute(c.t, operator, `CREATE TABLE lagging (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 2);
 		INSERT INTO lagging VALUES (1)`)
-	group := servertest.QueryValue[kv.GroupID](c.t, operator, "SELECT group_id FROM regionsql.ranges WHERE table_name = 'lagging'")
+	group := servertest.QueryValue[clusterid.GroupID](c.t, operator, "SELECT group_id FROM regionsql.ranges WHERE table_name = 'lagging'")
 	for _, node := range c.ListNodes("us-east", "us-west") {
 		c.GetServer(node).Placement().Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
 	}

@@ -10,8 +10,8 @@ import (
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -56,7 +56,7 @@ func (r *Registry) serveUnredactedError(call transport.Request) {
 // fetchUnredactedError returns the cause of the rollback of record, or its stored form if that is all that is left.
 func (r *Registry) fetchUnredactedError(ctx context.Context, record *jobspb.Record) error {
 	unredacted := r.findUnredactedError(record.Id)
-	if node := kv.NodeID(record.ErrorNode); node != 0 && node != r.node {
+	if node := clusterid.NodeID(record.ErrorNode); node != 0 && node != r.node {
 		ctx, cancel := context.WithTimeout(ctx, rollbackTimeout)
 		defer cancel()
 		request := binary.AppendVarint(nil, record.Id)

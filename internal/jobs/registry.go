@@ -32,10 +32,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/transport"
 )
 
@@ -80,13 +82,13 @@ type Config struct {
 	// SetPins, unless nil, keeps the sorted snapshots of the active jobs readable for a minute.
 	SetPins func([]hlc.Timestamp)
 	// EstimateBytes returns the size of the rows in spans, from a sample that it reads with scan.
-	EstimateBytes func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error)
+	EstimateBytes func(spans []kvkey.Span, scan func([]kv.Scan) error) (int64, error)
 }
 
 // Registry is a node's access to the jobs of the cluster. It is safe for concurrent use.
 type Registry struct {
 	config  Config
-	node    kv.NodeID
+	node    clusterid.NodeID
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	pacer   *pacer

@@ -12,18 +12,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/testutil"
 )
 
-const testHome kv.RegionID = 2
+const testHome clusterid.RegionID = 2
 
 var (
-	sourcePrefix = kv.AppendIndexPrefix(nil, kv.Partition{Home: testHome}, kv.FirstUserKeyspace, 1)
-	targetKey    = kv.AppendIndexPrefix(nil, kv.Partition{Home: testHome}, kv.FirstUserKeyspace, 2)
+	sourcePrefix = kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: testHome}, kvkey.FirstUserKeyspace, 1)
+	targetKey    = kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: testHome}, kvkey.FirstUserKeyspace, 2)
 )
 
 func allowAll(uint32) error { return nil }
@@ -39,13 +42,13 @@ func newTestRegistry(t *testing.T, store kv.Store, processBatch func(kv.Txn) err
 	r.Register(Kind{
 		Name: "test",
 		Run: func(ctx context.Context, job *Execution) error {
-			pgerror.Must(job.ProcessSpans(ctx, Pass{Spans: []kv.Span{kv.PrefixSpan(sourcePrefix)}}))
+			pgerror.Must(job.ProcessSpans(ctx, Pass{Spans: []kvkey.Span{kvkey.PrefixSpan(sourcePrefix)}}))
 			return finishJob(ctx, job)
 		},
 		RollBack:     func(context.Context, kv.Txn, *Execution) error { return nil },
 		ProcessBatch: func(_ context.Context, txn kv.Txn, _ *Batch) error { return processBatch(txn) },
 	})
-	commitOrFail(t, r, func(txn kv.Txn) error { return txn.Put(getNextKey(sourcePrefix), kv.NewRow(nil), kv.AllColumns) })
+	commitOrFail(t, r, func(txn kv.Txn) error { return txn.Put(getNextKey(sourcePrefix), kvrow.NewRow(nil), kvrow.AllColumns) })
 	return r
 }
 
@@ -64,7 +67,7 @@ func TestNoBatchCommitsAfterAPause(t *testing.T) {
 		resumed := make(chan struct{})
 		r := newTestRegistry(t, kvtest.NewStore(), func(txn kv.Txn) error {
 			<-resumed
-			return txn.Put(targetKey, kv.NewRow(nil), kv.AllColumns)
+			return txn.Put(targetKey, kvrow.NewRow(nil), kvrow.AllColumns)
 		})
 		expectTarget := func(isExpected bool) {
 			commitOrFail(t, r, func(txn kv.Txn) error {
@@ -137,7 +140,7 @@ func (s *stalledExportStore) Begin(options kv.TxnOptions) kv.Txn {
 	return &stalledExportTxn{Txn: s.Store.Begin(options), store: s}
 }
 
-func (t *stalledExportTxn) RequireExport(region kv.RegionID, _ hlc.Timestamp) {
+func (t *stalledExportTxn) RequireExport(region clusterid.RegionID, _ hlc.Timestamp) {
 	t.isRefused = t.isRefused || region == testHome && t.store.isStalled.Load()
 }
 
@@ -155,7 +158,7 @@ func TestX2JobRecordsOnlyExportedWork(t *testing.T) {
 		r := newTestRegistry(t, store, func(kv.Txn) error { return nil })
 		kind := *r.findKind("test")
 		kind.Run = func(ctx context.Context, job *Execution) error {
-			pgerror.Must(job.ProcessSpans(ctx, Pass{Spans: []kv.Span{kv.PrefixSpan(sourcePrefix)}}))
+			pgerror.Must(job.ProcessSpans(ctx, Pass{Spans: []kvkey.Span{kvkey.PrefixSpan(sourcePrefix)}}))
 			time.Sleep(2 * minCheckpointInterval)
 			return finishJob(ctx, job)
 		}
@@ -194,7 +197,7 @@ func TestRecordOfALaterFormatIsKeptButNotRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, record := newTestRegistry(t, kvtest.NewStore(), func(kv.Txn) error { return nil }), new(jobspb.Record)
 		testutil.RequireNoError(t, proto.Unmarshal(pgerror.Must(hex.DecodeString(encodedRecord+unknownField)), record))
-		commitOrFail(t, r, func(txn kv.Txn) error { return putActiveRecord(txn, record, kv.AllColumns) })
+		commitOrFail(t, r, func(txn kv.Txn) error { return putActiveRecord(txn, record, kvrow.AllColumns) })
 		time.Sleep(2 * scanInterval)
 		testutil.RequireNoError(t, r.Pause(t.Context(), 1, allowAll))
 		paused := pgerror.Must(r.loadRecord(t.Context(), 1))

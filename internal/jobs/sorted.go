@@ -16,6 +16,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A sorted pass derives index entries from snapshots of many rows, sorts them, and commits them in segments. A row may
@@ -199,8 +201,8 @@ func (w *worker) commitSegment(ctx context.Context, segment indexEntries) (skipp
 // writeSegment skips the entries that a writer has removed, and those whose key another row may have.
 func writeSegment(ctx context.Context, txn kv.Txn, segment indexEntries) (skipped []entry, err error) {
 	entries := segment.entries
-	isDoubtful, prefix := make([]bool, len(entries)), entries[0].data[:kv.IndexPrefixLength]
-	err = markExistingKeys(ctx, txn, kv.AppendDeletionLogKey(nil, prefix), entries, isDoubtful)
+	isDoubtful, prefix := make([]bool, len(entries)), entries[0].data[:kvkey.IndexPrefixLength]
+	err = markExistingKeys(ctx, txn, kvkey.AppendDeletionLogKey(nil, prefix), entries, isDoubtful)
 	if err == nil && segment.isUnique {
 		err = markExistingKeys(ctx, txn, prefix, entries, isDoubtful)
 	}
@@ -208,7 +210,7 @@ func writeSegment(ctx context.Context, txn kv.Txn, segment indexEntries) (skippe
 		if isDoubtful[i] || i > 0 && compareEntries(entries[i-1], entries[i]) == 0 {
 			skipped = append(skipped, entries[i])
 		} else {
-			err = txn.Put(entries[i].getKey(), entries[i].getValue(), kv.AllColumns)
+			err = txn.Put(entries[i].getKey(), entries[i].getValue(), kvrow.AllColumns)
 		}
 	}
 	return skipped, err
@@ -218,19 +220,19 @@ func writeSegment(ctx context.Context, txn kv.Txn, segment indexEntries) (skippe
 // that very entry from repeated work. It scans their span while that is cheaper than a lookup of each.
 func markExistingKeys(ctx context.Context, txn kv.Txn, prefix []byte, entries []entry, exists []bool) error {
 	const scannedRowsPerLookup = 16
-	getSuffix := func(i int) []byte { return entries[i].getKey()[kv.IndexPrefixLength:] }
+	getSuffix := func(i int) []byte { return entries[i].getKey()[kvkey.IndexPrefixLength:] }
 	getKey := func(i int) []byte { return slices.Concat(prefix, getSuffix(i)) }
-	mark := func(i int, row kv.Row) {
+	mark := func(i int, row kvrow.Row) {
 		isRepeated := bytes.HasPrefix(entries[i].data, prefix) && bytes.Equal(row, entries[i].getValue())
 		exists[i] = exists[i] || row != nil && !isRepeated
 	}
-	scans, next := []kv.Scan{{Span: kv.Span{Start: getKey(0), End: getNextKey(getKey(len(entries) - 1))}}}, 0
+	scans, next := []kv.Scan{{Span: kvkey.Span{Start: getKey(0), End: getNextKey(getKey(len(entries) - 1))}}}, 0
 	for scannedCount := 0; !scans[0].Done && scannedCount <= maxBatchRows+scannedRowsPerLookup*next; {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 			return err
 		}
 		for _, pair := range scans[0].Pairs {
-			suffix := pair.Key[kv.IndexPrefixLength:]
+			suffix := pair.Key[kvkey.IndexPrefixLength:]
 			for ; next < len(entries) && bytes.Compare(getSuffix(next), suffix) <= 0; next++ {
 				if bytes.Equal(getSuffix(next), suffix) {
 					mark(next, pair.Row)
@@ -242,11 +244,11 @@ func markExistingKeys(ctx context.Context, txn kv.Txn, prefix []byte, entries []
 	if scans[0].Done || next == len(entries) {
 		return nil
 	}
-	keys, rows := make([][]byte, len(entries)-next), make([]kv.Row, len(entries)-next)
+	keys, rows := make([][]byte, len(entries)-next), make([]kvrow.Row, len(entries)-next)
 	for i := range keys {
 		keys[i] = getKey(next + i)
 	}
-	err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
+	err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kvrow.AllColumns}, rows)
 	for i, row := range rows {
 		mark(next+i, row)
 	}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -25,7 +25,7 @@ type SpanWork struct {
 	*Work
 	// Pass is the index of the span's pass among the arguments of Execution.ProcessSpans.
 	Pass int
-	Span kv.Span
+	Span kvkey.Span
 	// Deadline is when the call should stop starting batches.
 	Deadline time.Time
 

@@ -11,15 +11,16 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/transport"
 )
 
 // Pass is one visit of the rows in Spans, each of which lies in one index and home.
 type Pass struct {
-	Spans []kv.Span
+	Spans []kvkey.Span
 	// IsReadOnly promises that the batches neither write nor lock.
 	IsReadOnly bool
 	// IsSorted lets the workers commit the entries that the batches derive as sorted runs (sorted.go). Writers must
@@ -40,7 +41,7 @@ func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters 
 	homes, homeContext := errgroup.WithContext(ctx)
 	for _, pass := range passes {
 		for _, span := range pass.Spans {
-			home := kv.GetPartition(span.Start).Home
+			home := kvkey.GetPartition(span.Start).Home
 			if !slices.ContainsFunc(e.homes, func(p *homeProgress) bool { return p.home == home }) {
 				progress := e.trackHome(ctx, home)
 				homes.Go(func() error { return e.processHome(homeContext, progress, passes) })
@@ -63,13 +64,13 @@ func (e *Execution) processHome(ctx context.Context, p *homeProgress, passes []P
 	for pass := checkpoint.GetPass(); int(pass) < len(passes); pass, checkpoint = pass+1, nil {
 		spans := checkpoint.GetRemaining()
 		for _, span := range passes[pass].Spans {
-			if checkpoint == nil && kv.GetPartition(span.Start).Home == p.home {
+			if checkpoint == nil && kvkey.GetPartition(span.Start).Home == p.home {
 				spans = append(spans, &jobspb.Span{Start: span.Start, End: span.End})
 			}
 		}
 		d := &dispatcher{lease: e.lease, progress: p, passIndex: pass, pass: passes[pass]}
 		if d.pass.StartsOnGateway && checkpoint == nil {
-			d.firstWorker = kv.NodeID(e.record.Gateway)
+			d.firstWorker = clusterid.NodeID(e.record.Gateway)
 		}
 		d.tasks, d.ctx = errgroup.WithContext(ctx)
 		p.update(func() {
@@ -93,7 +94,7 @@ type dispatcher struct {
 	passIndex uint32
 	pass      Pass
 	// firstWorker, unless zero, gets the first request of each task.
-	firstWorker kv.NodeID
+	firstWorker clusterid.NodeID
 	ctx         context.Context
 	tasks       *errgroup.Group
 }
@@ -104,12 +105,12 @@ func (d *dispatcher) startTaskLocked(span *jobspb.Span) {
 	d.tasks.Go(func() error { return d.runTask(t) })
 }
 
-func convertSpan(span *jobspb.Span) kv.Span {
-	return kv.Span{Start: span.GetStart(), End: span.GetEnd()}
+func convertSpan(span *jobspb.Span) kvkey.Span {
+	return kvkey.Span{Start: span.GetStart(), End: span.GetEnd()}
 }
 
 // splitByGroup returns the group of the first keys of t, and moves the keys of other groups to a new task.
-func (d *dispatcher) splitByGroup(t *task) kv.GroupID {
+func (d *dispatcher) splitByGroup(t *task) clusterid.GroupID {
 	group, boundary := d.registry.config.Router.RouteSpan(convertSpan(t.span), false)
 	if boundary != nil {
 		d.progress.update(func() {
@@ -160,7 +161,7 @@ func (d *dispatcher) runTask(t *task) error {
 
 // leaderHints holds the node that gets a task's next request for each group. Any node can process any span, so a
 // wrong hint costs only time.
-type leaderHints map[kv.GroupID]kv.NodeID
+type leaderHints map[clusterid.GroupID]clusterid.NodeID
 
 // sendRequest reports a failure to reach the worker in the response.
 func (d *dispatcher) sendRequest(t *task, hints leaderHints) *jobspb.WorkResponse {
@@ -184,14 +185,14 @@ func (d *dispatcher) sendRequest(t *task, hints leaderHints) *jobspb.WorkRespons
 		node = cmp.Or(d.firstWorker, node)
 	}
 	response := d.registry.sendWork(d.ctx, node, d.progress.home, request)
-	if hints[group] = kv.NodeID(response.Leader); response.Error != nil {
+	if hints[group] = clusterid.NodeID(response.Leader); response.Error != nil {
 		hints[group] = placed.Voters[(slices.Index(placed.Voters, node)+1)%len(placed.Voters)]
 	}
 	return response
 }
 
 // sendWork reports a failure to reach node, which works on the rows of home, in the response.
-func (r *Registry) sendWork(ctx context.Context, node kv.NodeID, home kv.RegionID, request *jobspb.WorkRequest) *jobspb.WorkResponse {
+func (r *Registry) sendWork(ctx context.Context, node clusterid.NodeID, home clusterid.RegionID, request *jobspb.WorkRequest) *jobspb.WorkResponse {
 	response := new(jobspb.WorkResponse)
 	payload, err := proto.Marshal(request)
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 )
@@ -32,7 +33,7 @@ type Status struct {
 	// State is a jobspb.State in lower case, or "scheduled" before the job's start.
 	State string
 	// Node holds the lease, or is zero.
-	Node kv.NodeID
+	Node clusterid.NodeID
 	// EndTime is zero until the job ends, and ErrorTime until its first error.
 	CreateTime, EndTime, ErrorTime time.Time
 	// ErrorCode and ErrorText describe the cause of a rollback, or else the last error that was retried.
@@ -90,7 +91,7 @@ func convertTime(micros int64) time.Time {
 func loadStatus(ctx context.Context, txn kv.Txn, record *jobspb.Record) (Status, error) {
 	status := Status{
 		ID: record.Id, Kind: record.Kind, Description: record.Description, Owner: record.Owner,
-		State: describeState(record), Node: kv.NodeID(record.Holder), ErrorCode: record.Error.GetCode(),
+		State: describeState(record), Node: clusterid.NodeID(record.Holder), ErrorCode: record.Error.GetCode(),
 		ErrorText:  strings.TrimSuffix(record.Error.GetMessage()+": "+record.Error.GetDetail(), ": "),
 		CreateTime: convertTime(record.CreateTime), EndTime: convertTime(record.EndTime),
 		ErrorTime: convertTime(record.ErrorTime), RowCount: record.RowCount, Fraction: -1,

@@ -9,14 +9,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // formatVersion is the highest jobspb.Record.FormatVersion that this release runs.
 const formatVersion = 1
 
-// The indexes of kv.JobKeyspace. Each key starts with the job's ID.
+// The indexes of kvkey.JobKeyspace. Each key starts with the job's ID.
 const (
 	activeIndex uint32 = iota + 1
 	// A key of checkpointIndex ends with a home.
@@ -27,30 +30,30 @@ const (
 )
 
 const (
-	messageColumn kv.ColumnID = 1
+	messageColumn kvrow.ColumnID = 1
 	// epochColumn repeats jobspb.Record.Epoch, so that its readers conflict with no other change of the record.
-	epochColumn kv.ColumnID = 2
+	epochColumn kvrow.ColumnID = 2
 )
 
 func getIndexPrefix(index uint32) []byte {
-	return kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.JobKeyspace, index)
+	return kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.JobKeyspace, index)
 }
 
 func getKey(index uint32, id int64) []byte {
 	return binary.BigEndian.AppendUint64(getIndexPrefix(index), uint64(id))
 }
 
-func getCheckpointKey(id int64, home kv.RegionID) []byte {
+func getCheckpointKey(id int64, home clusterid.RegionID) []byte {
 	return append(getKey(checkpointIndex, id), byte(home))
 }
 
-func getOutputPrefix(id int64, home kv.RegionID) []byte {
+func getOutputPrefix(id int64, home clusterid.RegionID) []byte {
 	return append(getKey(outputIndex, id), byte(home))
 }
 
-func encodeRow(message proto.Message) (kv.Row, error) {
+func encodeRow(message proto.Message) (kvrow.Row, error) {
 	encoded, err := proto.Marshal(message)
-	return kv.NewRow(nil).AppendBytes(messageColumn, encoded), err
+	return kvrow.NewRow(nil).AppendBytes(messageColumn, encoded), err
 }
 
 func putMessage(txn kv.Txn, key []byte, message proto.Message) error {
@@ -58,7 +61,7 @@ func putMessage(txn kv.Txn, key []byte, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return txn.Put(key, row, kv.AllColumns)
+	return txn.Put(key, row, kvrow.AllColumns)
 }
 
 // messagePointer is a pointer to the protobuf message M.
@@ -68,7 +71,7 @@ type messagePointer[M any] interface {
 }
 
 // decodeRow returns nil for an absent row.
-func decodeRow[M any, P messagePointer[M]](row kv.Row) (P, error) {
+func decodeRow[M any, P messagePointer[M]](row kvrow.Row) (P, error) {
 	if row == nil {
 		return nil, nil
 	}
@@ -81,15 +84,15 @@ func decodeRow[M any, P messagePointer[M]](row kv.Row) (P, error) {
 }
 
 // getRow takes no lock but the requested one: a lock on a global row would make a batch a global transaction.
-func getRow(ctx context.Context, txn kv.Txn, key []byte, options kv.ReadOptions) (kv.Row, error) {
-	var rows [1]kv.Row
+func getRow(ctx context.Context, txn kv.Txn, key []byte, options kv.ReadOptions) (kvrow.Row, error) {
+	var rows [1]kvrow.Row
 	options.SkipsOptionalLocks = true
 	err := txn.Get(ctx, [][]byte{key}, options, rows[:])
 	return rows[0], err
 }
 
 func getMessage[M any, P messagePointer[M]](ctx context.Context, txn kv.Txn, key []byte, lock kv.LockPolicy) (P, error) {
-	row, err := getRow(ctx, txn, key, kv.ReadOptions{Columns: kv.AllColumns, Lock: lock})
+	row, err := getRow(ctx, txn, key, kv.ReadOptions{Columns: kvrow.AllColumns, Lock: lock})
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +103,8 @@ func getMessage[M any, P messagePointer[M]](ctx context.Context, txn kv.Txn, key
 func scanMessages[M any, P messagePointer[M]](
 	ctx context.Context, txn kv.Txn, prefix []byte,
 ) (messages []P, keys [][]byte, err error) {
-	for scans := []kv.Scan{{Span: kv.PrefixSpan(prefix)}}; !scans[0].Done; {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+	for scans := []kv.Scan{{Span: kvkey.PrefixSpan(prefix)}}; !scans[0].Done; {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 			return nil, nil, err
 		}
 		for _, pair := range scans[0].Pairs {
@@ -120,7 +123,7 @@ func getActiveRecord(ctx context.Context, txn kv.Txn, id int64, lock kv.LockPoli
 	return getMessage[jobspb.Record](ctx, txn, getKey(activeIndex, id), lock)
 }
 
-func putActiveRecord(txn kv.Txn, record *jobspb.Record, changed kv.ColumnSet) error {
+func putActiveRecord(txn kv.Txn, record *jobspb.Record, changed kvrow.ColumnSet) error {
 	row, err := encodeRow(record)
 	if err != nil {
 		return err
@@ -131,7 +134,7 @@ func putActiveRecord(txn kv.Txn, record *jobspb.Record, changed kv.ColumnSet) er
 // putNextEpoch saves a change of the state or the holder of record, which txn has locked.
 func putNextEpoch(txn kv.Txn, record *jobspb.Record) error {
 	record.Epoch++
-	return putActiveRecord(txn, record, kv.AllColumns)
+	return putActiveRecord(txn, record, kvrow.AllColumns)
 }
 
 func setError(record *jobspb.Record, err error) {

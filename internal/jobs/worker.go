@@ -15,6 +15,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
@@ -52,7 +54,7 @@ type worker struct {
 	kind    *Kind
 	request *jobspb.WorkRequest
 	// unread is the part of the request's span after the keys of batches.
-	unread   kv.Span
+	unread   kvkey.Span
 	deadline time.Time
 	batches  []*startedBatch
 	outputs  [][]byte
@@ -117,7 +119,7 @@ func (w *worker) readPage(ctx context.Context, scan kv.Scan) (pairs []kv.Pair, e
 	err = w.registry.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		scans, byteCount, options := []kv.Scan{scan}, 0, kv.ReadOptions{}
 		if w.request.IsSorted {
-			options.Columns = kv.AllColumns
+			options.Columns = kvrow.AllColumns
 		}
 		for pairs = nil; !scans[0].Done && len(pairs) < scan.Limit && byteCount < maxBatchBytes; {
 			scans[0].Limit = scan.Limit - len(pairs)
@@ -215,7 +217,7 @@ func (w *worker) estimateUnreadBytes(ctx context.Context) int64 {
 		return 0
 	}
 	defer release()
-	byteCount, err := w.registry.config.EstimateBytes([]kv.Span{w.unread}, func(scans []kv.Scan) error {
+	byteCount, err := w.registry.config.EstimateBytes([]kvkey.Span{w.unread}, func(scans []kv.Scan) error {
 		for part := range slices.Chunk(scans, maxSampleScans) {
 			if err := w.readSample(ctx, part); err != nil {
 				return err

@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kvkey"
 )
 
 // LockLister is a Store that can describe its locks.
@@ -22,7 +24,7 @@ type WaitEdge struct {
 	// ProcessID and BlockerProcessID are as Lock.ProcessID.
 	ProcessID, BlockerProcessID int32
 	// Gateway and Start identify the waiting transaction. FirstStart is the start of its first attempt.
-	Gateway           NodeID
+	Gateway           clusterid.NodeID
 	Start, FirstStart hlc.Timestamp
 	// IsQueueOrder is set if the blocker is only ahead of the waiter in a queue.
 	IsQueueOrder bool
@@ -37,7 +39,7 @@ type GlobalReadRecorder interface {
 
 // Lock describes a held or awaited lock.
 type Lock struct {
-	Span Span
+	Span kvkey.Span
 	// IsExclusive and IsEscrow are both false for a shared lock.
 	IsExclusive, IsEscrow bool
 	// Transaction is unique in the cluster.

@@ -1,6 +1,10 @@
 package kv
 
-import "slices"
+import (
+	"slices"
+
+	"regionsql/internal/kvrow"
+)
 
 // Predicate is a condition on the rows of one index, which the SQL layer encodes and evaluates. A read with a
 // predicate depends only on the rows that match it (S30). The empty predicate matches every row.
@@ -16,16 +20,16 @@ func (evaluate PredicateEvaluator) MayMatch(predicate Predicate, key []byte, row
 
 // RowRange stands for every row that some undecided deltas can make of Row.
 type RowRange struct {
-	Row Row
+	Row kvrow.Row
 	// Bounds has at most one element for each column.
-	Bounds []ChangeBound
+	Bounds []kvrow.ChangeBound
 	// Unknown columns may have any value.
-	Unknown ColumnSet
+	Unknown kvrow.ColumnSet
 }
 
 // AddBound includes a further increment of bound.Column.
-func (r *RowRange) AddBound(bound ChangeBound) {
-	index := slices.IndexFunc(r.Bounds, func(known ChangeBound) bool { return known.Column == bound.Column })
+func (r *RowRange) AddBound(bound kvrow.ChangeBound) {
+	index := slices.IndexFunc(r.Bounds, func(known kvrow.ChangeBound) bool { return known.Column == bound.Column })
 	if index < 0 {
 		r.Bounds = append(r.Bounds, bound)
 		return
@@ -38,16 +42,16 @@ func (r *RowRange) AddBound(bound ChangeBound) {
 }
 
 // AddDelta includes both outcomes of delta.
-func (r *RowRange) AddDelta(delta Row) {
+func (r *RowRange) AddDelta(delta kvrow.Row) {
 	_, assigned := delta.GetDeltaColumns()
 	r.Unknown |= assigned
 	for fields := delta.Fields(); fields.NextIncrement(); {
-		r.AddBound(ChangeBound{fields.Column, min(fields.Int, 0), max(fields.Int, 0)})
+		r.AddBound(kvrow.ChangeBound{Column: fields.Column, Low: min(fields.Int, 0), High: max(fields.Int, 0)})
 	}
 }
 
 // WithRow returns the range of the same deltas on row.
-func (r RowRange) WithRow(row Row) RowRange {
+func (r RowRange) WithRow(row kvrow.Row) RowRange {
 	r.Row = row
 	return r
 }

@@ -1,12 +1,12 @@
 package kv
 
 import (
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/kvkey"
 )
 
 // ReadLock is what a plain read locks so that it is still valid at the commit. A higher one covers more.
@@ -63,7 +63,7 @@ type StatementProfile struct {
 }
 
 type scoreKey struct {
-	index IndexID
+	index kvkey.IndexID
 	lock  ReadLock
 }
 
@@ -78,17 +78,6 @@ func (s lockScore) getValue(now hlc.Timestamp) int {
 	}
 	return s.value
 }
-
-// IndexID identifies an index in all partitions.
-type IndexID uint64
-
-// GetIndexID returns the index of key.
-func GetIndexID(key []byte) IndexID {
-	return IndexID(binary.BigEndian.Uint64(key[IndexPrefixLength-8 : IndexPrefixLength]))
-}
-
-// IsInternal reports whether the index holds the cluster's own rows.
-func (id IndexID) IsInternal() bool { return uint32(id>>32) < FirstUserKeyspace }
 
 // A wrong assumption of absence costs about three times what a right one saves.
 const (
@@ -110,7 +99,7 @@ func (p *StatementProfile) RecordAbsence(areAbsent bool) {
 }
 
 // GetReadLock returns the lock that the statement's reads of index take.
-func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Timestamp) ReadLock {
+func (p *StatementProfile) GetReadLock(index kvkey.IndexID, isRetry bool, now hlc.Timestamp) ReadLock {
 	for lock := SpanUpdateLock; lock >= SharedReadLock; lock-- {
 		if p.TakesLock(index, lock, isRetry, now) {
 			return lock
@@ -120,7 +109,7 @@ func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Time
 }
 
 // TakesLock reports whether the statement has learned lock for index. A retry acts on a single conflict.
-func (p *StatementProfile) TakesLock(index IndexID, lock ReadLock, isRetry bool, now hlc.Timestamp) bool {
+func (p *StatementProfile) TakesLock(index kvkey.IndexID, lock ReadLock, isRetry bool, now hlc.Timestamp) bool {
 	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
 		return false
 	}
@@ -143,17 +132,17 @@ func (p *StatementProfile) GetHighestReadLock(now hlc.Timestamp) (highest ReadLo
 }
 
 // RecordConflict records that a transaction failed, which the lock needed on index would have prevented.
-func (p *StatementProfile) RecordConflict(index IndexID, needed ReadLock, now hlc.Timestamp) {
+func (p *StatementProfile) RecordConflict(index kvkey.IndexID, needed ReadLock, now hlc.Timestamp) {
 	p.addScore(scoreKey{index, needed}, conflictScore, now)
 }
 
 // RecordNeededLock records that a transaction needed the contended lock that it took on index, or a higher one.
-func (p *StatementProfile) RecordNeededLock(index IndexID, needed ReadLock, now hlc.Timestamp) {
+func (p *StatementProfile) RecordNeededLock(index kvkey.IndexID, needed ReadLock, now hlc.Timestamp) {
 	p.addScore(scoreKey{index, needed}, 1, now)
 }
 
 // RecordUnneededLock records that the lock taken on index only cost a transaction time.
-func (p *StatementProfile) RecordUnneededLock(index IndexID, taken ReadLock, now hlc.Timestamp) {
+func (p *StatementProfile) RecordUnneededLock(index kvkey.IndexID, taken ReadLock, now hlc.Timestamp) {
 	p.addScore(scoreKey{index, taken}, -1, now)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 )
 
@@ -15,7 +16,7 @@ var ErrForwardFenced = errors.New("kv: the forwarded statement must be sent agai
 
 // ForwardID identifies one attempt to forward a write, by its gateway and a reading of that node's clock.
 type ForwardID struct {
-	Gateway NodeID
+	Gateway clusterid.NodeID
 	SentAt  hlc.Timestamp
 }
 
@@ -27,7 +28,7 @@ func (id *ForwardID) Code(c *codec.Codec) {
 
 // ForwardOrigin names a forwarded request, and the group in which its gateway would look for the Receipt.
 type ForwardOrigin struct {
-	Group GroupID
+	Group clusterid.GroupID
 	ID    ForwardID
 }
 
@@ -35,7 +36,7 @@ type ForwardOrigin struct {
 // outcome up (S28).
 type Receipt struct {
 	// Group logs the receipt.
-	Group    GroupID
+	Group    clusterid.GroupID
 	Requests []ForwardID
 	// Result is the reply to each of Requests. It is empty if that is not known before the commit.
 	Result []byte

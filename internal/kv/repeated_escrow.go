@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/kvrow"
 )
 
 // maxRepeatedMagnitude is far enough below math.MaxInt64 that a check in floating point excludes an overflow.
@@ -19,7 +20,7 @@ func (e *Escrow) IsRepeatable() bool {
 // effect. e must be repeatable. The result is nil if it could overflow.
 func (e *Escrow) Repeat(count int64) *Escrow {
 	repeated := &Escrow{
-		Key: e.Key, Delta: NewRow(nil), Guards: slices.Clone(e.Guards), Constraints: slices.Clone(e.Constraints),
+		Key: e.Key, Delta: kvrow.NewRow(nil), Guards: slices.Clone(e.Guards), Constraints: slices.Clone(e.Constraints),
 		Thresholds: e.Thresholds,
 	}
 	for fields := e.Delta.Fields(); fields.Next(); {
@@ -41,7 +42,7 @@ func (e *Escrow) Repeat(count int64) *Escrow {
 
 // extendOverRepeats makes c also require that it is still true after each of repeatCount additions of delta. Its
 // sum changes by the same amount each time, so only the first or the last can be the lowest.
-func (c *Condition) extendOverRepeats(delta Row, repeatCount int64) (isRepresentable bool) {
+func (c *Condition) extendOverRepeats(delta kvrow.Row, repeatCount int64) (isRepresentable bool) {
 	var shift int64
 	magnitude := max(float64(c.Minimum), 0)
 	for _, term := range c.Terms {

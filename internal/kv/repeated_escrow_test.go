@@ -8,9 +8,10 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/kvrow"
 )
 
-func isConditionTrue(condition Condition, row Row) bool {
+func isConditionTrue(condition Condition, row kvrow.Row) bool {
 	var sum int64
 	for _, term := range condition.Terms {
 		value, _ := row.GetInt(term.Column)
@@ -20,11 +21,11 @@ func isConditionTrue(condition Condition, row Row) bool {
 }
 
 // applyEscrow returns nil unless the update applies to row.
-func applyEscrow(escrow *Escrow, row Row) Row {
+func applyEscrow(escrow *Escrow, row kvrow.Row) kvrow.Row {
 	if row == nil {
 		return nil
 	}
-	updated := ApplyDelta(nil, row, escrow.Delta)
+	updated := kvrow.ApplyDelta(nil, row, escrow.Delta)
 	isFalse := func(c Condition) bool { return !isConditionTrue(c, row) }
 	isCrossed := func(c Condition) bool { return isConditionTrue(c, row) != isConditionTrue(c, updated) }
 	conditions := slices.Concat(escrow.Guards, escrow.Constraints)
@@ -37,7 +38,9 @@ func applyEscrow(escrow *Escrow, row Row) Row {
 func TestRepeatedEscrowEqualsSuccessiveUpdates(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	draw := func(limit int64) int64 { return random.Int64N(2*limit+1) - limit }
-	drawRow := func(limit int64) Row { return NewRow(nil).AppendInt(1, draw(limit)).AppendInt(2, draw(limit)) }
+	drawRow := func(limit int64) kvrow.Row {
+		return kvrow.NewRow(nil).AppendInt(1, draw(limit)).AppendInt(2, draw(limit))
+	}
 	drawConditions := func() []Condition {
 		return []Condition{{Terms: []Term{{1, draw(2)}, {2, draw(2)}}, Minimum: draw(10) - 10}}
 	}
@@ -70,9 +73,9 @@ func TestRepeatedEscrowEqualsSuccessiveUpdates(t *testing.T) {
 
 func TestRepeatedEscrowDoesNotOverflow(t *testing.T) {
 	for _, single := range []*Escrow{
-		{Delta: NewRow(nil).AppendInt(1, math.MaxInt64/2)},
-		{Delta: NewRow(nil).AppendInt(1, -1<<31), Guards: []Condition{{Terms: []Term{{1, 1 << 31}}}}},
-		{Delta: NewRow(nil).AppendInt(1, -1), Guards: []Condition{{Terms: []Term{{1, 1}}, Minimum: math.MaxInt64}}},
+		{Delta: kvrow.NewRow(nil).AppendInt(1, math.MaxInt64/2)},
+		{Delta: kvrow.NewRow(nil).AppendInt(1, -1<<31), Guards: []Condition{{Terms: []Term{{1, 1 << 31}}}}},
+		{Delta: kvrow.NewRow(nil).AppendInt(1, -1), Guards: []Condition{{Terms: []Term{{1, 1}}, Minimum: math.MaxInt64}}},
 	} {
 		if repeated := single.Repeat(3); repeated != nil {
 			t.Errorf("3 times %+v gives %+v, expected nil", single, repeated)

@@ -1,5 +1,5 @@
-// Package kv is the contract between the SQL engine and the transaction layer: the layout of keys
-// and rows, and the transactional interface over them.
+// Package kv is the contract between the SQL engine and the transaction layer: the transactional
+// interface over the keys of package kvkey and the rows of package kvrow.
 package kv
 
 import (
@@ -10,8 +10,11 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Limits that writes enforce with SQLSTATE 54000.
@@ -38,15 +41,15 @@ type Store interface {
 	// The schema records later changes (schema.Catalog.GetRegions).
 	InitialRegions() []string
 	// GetRegionName returns the name of any region that has had a node.
-	GetRegionName(region RegionID) string
+	GetRegionName(region clusterid.RegionID) string
 	// LocalRegion returns the region of this node.
-	LocalRegion() RegionID
+	LocalRegion() clusterid.RegionID
 	// EnsurePartitions creates the first group of each regional partition that lacks one. A schema
 	// change calls it before the partition's first use. It is idempotent and not transactional.
-	EnsurePartitions(ctx context.Context, partitions []Partition) error
+	EnsurePartitions(ctx context.Context, partitions []kvkey.Partition) error
 	// PlaceEmptySpan gives span, routing keys that a load is about to fill, to other nodes of its region than the keys
 	// before it, if there are any. It is only a hint, so it reports no failure.
-	PlaceEmptySpan(ctx context.Context, span Span)
+	PlaceEmptySpan(ctx context.Context, span kvkey.Span)
 	// ClearIndex reclaims the rows under an index prefix that no committed schema references any
 	// more and that is never reused. Open snapshots still see the rows.
 	ClearIndex(ctx context.Context, prefix []byte) error
@@ -59,7 +62,7 @@ type Store interface {
 	) ([]byte, error)
 	// RouteSpan returns the group that holds the first keys of span, and the key at which another takes over, or nil.
 	// It is only a hint.
-	RouteSpan(span Span) (group GroupID, boundary []byte)
+	RouteSpan(span kvkey.Span) (group clusterid.GroupID, boundary []byte)
 	// SetForwardHandler installs the receiver of Forward. Each request gets its own goroutine.
 	SetForwardHandler(handler ForwardHandler)
 }
@@ -200,7 +203,7 @@ func (*ForwardError) Error() string { return "kv: the statement must run in its 
 // ConflictError is a 40001, 40P01 or 53400 with the keys that caused it.
 type ConflictError struct {
 	Err  *pgerror.Error
-	Span Span
+	Span kvkey.Span
 }
 
 func (e *ConflictError) Error() string { return e.Err.Error() }
@@ -221,19 +224,19 @@ type Txn interface {
 	GetClusterVersion() clusterversion.Version
 	// Get reads keys, in any order and of any homes, into rows, with one parallel request per
 	// group. An absent key yields nil. With a lock, absent keys are locked too.
-	Get(ctx context.Context, keys [][]byte, options ReadOptions, rows []Row) error
+	Get(ctx context.Context, keys [][]byte, options ReadOptions, rows []kvrow.Row) error
 	// Scan fills one page of each of scans, with one parallel request per group. With a lock, the
 	// returned rows are locked.
 	Scan(ctx context.Context, scans []Scan, options ReadOptions) error
 	// Put buffers the whole new row. changed is AllColumns for an insert; otherwise the caller
 	// has read the row with a lock. A key that was not locked is locked at commit, which suits
 	// entries of non-unique indexes.
-	Put(key []byte, row Row, changed ColumnSet) error
+	Put(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error
 	// Delete buffers the removal of key.
 	Delete(key []byte) error
 	// HasWritten reports whether the transaction has a write of key that may change one of columns, the current
 	// statement's included.
-	HasWritten(key []byte, columns ColumnSet) bool
+	HasWritten(key []byte, columns kvrow.ColumnSet) bool
 	// Add applies a delta to one regional row under an escrow lock.
 	Add(ctx context.Context, escrow *Escrow) (EscrowResult, error)
 	// QueueAdd announces an Add of the current statement, so that those in other regions share one round trip.
@@ -246,7 +249,7 @@ type Txn interface {
 	// from the timestamp since until this call. Its commit waits until they would survive the loss of region (X2). It
 	// fails with 58R01 if that takes too long, or if a recovery has discarded a part of that period (X5). A since of
 	// zero stands for the time of the call. The transaction must write a global row.
-	RequireExport(region RegionID, since hlc.Timestamp)
+	RequireExport(region clusterid.RegionID, since hlc.Timestamp)
 	// RequireRegionDurability makes Commit succeed only once what the transaction has written and read would survive the
 	// loss of its regions. That wait holds no lock. It ends in 40003, or in 58R01 for a transaction without writes. A
 	// commit with a participant that no frontier covers fails with 55000.
@@ -313,7 +316,7 @@ const (
 type ReadOptions struct {
 	// Columns are the stored columns that the caller uses; Existence is implied. Changes to other
 	// columns are no conflict, and their returned values must be ignored. A lock implies AllColumns.
-	Columns ColumnSet
+	Columns kvrow.ColumnSet
 	// Predicate promises that the caller ignores the returned rows that do not match it. It uses only keys and Columns.
 	Predicate Predicate
 	Lock      LockPolicy
@@ -359,7 +362,7 @@ type IndexJoin struct {
 	// KeyRecipe tells a KeyDeriver how to build the keys.
 	KeyRecipe []byte
 	// Columns is ReadOptions.Columns of the Get.
-	Columns ColumnSet
+	Columns kvrow.ColumnSet
 }
 
 // KeyDeriver appends to buffer the key that recipe derives from pair.
@@ -368,7 +371,7 @@ type KeyDeriver func(buffer, recipe []byte, pair Pair) ([]byte, error)
 // Scan is a cursor over a span. Txn.Scan overwrites Pairs with the next page and shrinks Span to the
 // remainder. A page may be short or empty while Done is false. Only the covered part counts as read.
 type Scan struct {
-	Span    Span
+	Span    kvkey.Span
 	Reverse bool
 	// Limit, if positive, bounds the rows of the page. Pages are also bounded in bytes.
 	Limit int
@@ -380,12 +383,12 @@ type Scan struct {
 // Pair is a key with its row.
 type Pair struct {
 	Key []byte
-	Row Row
+	Row kvrow.Row
 }
 
 // Term is a column multiplied by a constant.
 type Term struct {
-	Column      ColumnID
+	Column      kvrow.ColumnID
 	Coefficient int64
 }
 
@@ -398,7 +401,7 @@ type Condition struct {
 // Escrow is an update that applies Delta to the row at Key if all Guards hold.
 type Escrow struct {
 	Key    []byte
-	Delta  Row
+	Delta  kvrow.Row
 	Guards []Condition
 	// Constraints are the CHECK constraints and type ranges of the changed columns, rewritten
 	// over the values before the update. The range of int64 is implied.
@@ -406,13 +409,13 @@ type Escrow struct {
 	// Thresholds must each be true both before and after the update, or false both times.
 	Thresholds []Condition
 	// ReadColumns, unless empty, are columns that the caller needs to read. They include Existence.
-	ReadColumns ColumnSet
+	ReadColumns kvrow.ColumnSet
 	// CommittedRow, unless nil, receives the updated row from Commit. The transaction must use no other
 	// regional row and write nothing else. If the commit fails with 40001, Add is inapplicable in the retry.
-	CommittedRow *Row
+	CommittedRow *kvrow.Row
 	// Row is a result: the row before the update. With EscrowViolated it is complete. With EscrowApplied it
 	// has ReadColumns, or is nil if the caller must Get those.
-	Row Row
+	Row kvrow.Row
 }
 
 // EscrowResult is the outcome of Txn.Add.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
@@ -15,7 +16,7 @@ import (
 )
 
 func startNode(t testing.TB, store kv.Store) *pgwiretest.Node {
-	return pgwiretest.Start(t, pgwiretest.Options{Engine: sql.Config{Store: store, NodeID: kv.NodeID(store.LocalRegion())}})
+	return pgwiretest.Start(t, pgwiretest.Options{Engine: sql.Config{Store: store, NodeID: clusterid.NodeID(store.LocalRegion())}})
 }
 
 // createCounters creates the table t with the rows (1, 0) and (2, 0).

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
 )
@@ -24,7 +24,7 @@ func runOnThreeRegions(t *testing.T, test func(t *testing.T, cluster *servertest
 func runOnManySessions(t *testing.T, cluster *servertest.Cluster, sessionCount int, text string) []*pgx.Conn {
 	connections := make([]*pgx.Conn, sessionCount)
 	for i := range connections {
-		connections[i] = cluster.Connect(kv.NodeID(i%3 + 1))
+		connections[i] = cluster.Connect(clusterid.NodeID(i%3 + 1))
 	}
 	var sessions sync.WaitGroup
 	for _, connection := range connections {

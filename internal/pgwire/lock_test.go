@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/server/servertest"
 )
@@ -120,7 +120,7 @@ func TestLockedTableDoesNotChangeUnderLoad(t *testing.T) {
 		createCounters(t, locker)
 		const updatesPerWriter, lockCount = 60, 5
 		var writers sync.WaitGroup
-		for _, node := range []kv.NodeID{1, 2, 3} {
+		for _, node := range []clusterid.NodeID{1, 2, 3} {
 			writer := cluster.Connect(node)
 			writers.Go(func() {
 				for range updatesPerWriter {

@@ -6,8 +6,9 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -19,7 +20,7 @@ const (
 // waitForAssignment returns once the group id may get writes and move steps: every clock has passed the commit that
 // made it limit the frontier (X1). Whoever computes a frontier at or above a later timestamp therefore knows of the
 // group. An unexported group waits for no witness (X6), only for the clocks to pass its creation.
-func (c *Controller) waitForAssignment(ctx context.Context, id kv.GroupID) error {
+func (c *Controller) waitForAssignment(ctx context.Context, id clusterid.GroupID) error {
 	for start := time.Now(); ; {
 		view := c.Registry.Get()
 		assignedAt, err := c.findAssignmentTime(view.Groups[id])
@@ -43,7 +44,7 @@ func (c *Controller) waitForAssignment(ctx context.Context, id kv.GroupID) error
 // findAssignmentTime returns hlc.MaxTimestamp until this node's global replica has applied the assignment of group.
 func (c *Controller) findAssignmentTime(group *topology.Group) (hlc.Timestamp, error) {
 	// The registry can be ahead of the global replica, which then has no frontier.State.EmptyThrough yet.
-	stored, err := c.Host.ScanLatestGlobal(kv.PrefixSpan(group.GetKey()))
+	stored, err := c.Host.ScanLatestGlobal(kvkey.PrefixSpan(group.GetKey()))
 	if err != nil || len(stored) == 0 {
 		return hlc.MaxTimestamp, err
 	}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -65,7 +65,7 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 	p.classifyLoads(loads)
 	// The load of a changing group's leader is about to change, so it gets no more. While a range
 	// is copied, which can take minutes, it may still shed its other groups.
-	isChanging, isTransferring := map[kv.NodeID]bool{}, map[kv.NodeID]bool{}
+	isChanging, isTransferring := map[clusterid.NodeID]bool{}, map[clusterid.NodeID]bool{}
 	for _, group := range p.listHomeGroups() {
 		if leader := p.reports.FindLeader(group.ID); leader != group.Voters[0] {
 			isTransferring[leader], isTransferring[group.Voters[0]] = true, true
@@ -93,7 +93,7 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 // rankSpareNodes returns loads with the followers of busy first, which need no copy to lead and are
 // its peers already. That does not help a concentrated load, which is too much for one voter set.
 func (p *planner) rankSpareNodes(busy *nodeLoad, loads regionLoad) regionLoad {
-	ranks := map[kv.NodeID]int{}
+	ranks := map[clusterid.NodeID]int{}
 	for _, group := range p.listHomeGroups() {
 		if group.Voters[0] == busy.node && !busy.isConcentrated {
 			for _, follower := range group.Voters[1:] {
@@ -156,10 +156,10 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 
 // moveLeader makes node the preferred leader. If it is no voter, it replaces the one in its zone,
 // or else the old leader.
-func (p *planner) moveLeader(group *topology.Group, node kv.NodeID) {
+func (p *planner) moveLeader(group *topology.Group, node clusterid.NodeID) {
 	index := slices.Index(group.Voters, node)
 	if index < 0 {
-		index = max(0, slices.IndexFunc(group.Voters, func(voter kv.NodeID) bool {
+		index = max(0, slices.IndexFunc(group.Voters, func(voter clusterid.NodeID) bool {
 			return p.view.Nodes[voter].Zone == p.view.Nodes[node].Zone
 		}))
 	}
@@ -182,7 +182,7 @@ func (p *planner) shedReplica(busy, spare *nodeLoad) bool {
 
 // listMovableReplicas returns the groups whose replica on from can move to to without a
 // loss of zone diversity.
-func (p *planner) listMovableReplicas(from, to kv.NodeID) []*topology.Group {
+func (p *planner) listMovableReplicas(from, to clusterid.NodeID) []*topology.Group {
 	fromZone, toZone := p.view.Nodes[from].Zone, p.view.Nodes[to].Zone
 	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
 		if !group.ServesReads(from) || group.ServesReads(to) || p.stalledGroups[group.ID] {

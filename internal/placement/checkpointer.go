@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -16,20 +16,20 @@ const eagerCheckpointDuration = 4 * protocol.FlushDelay
 // or standbys. The old ones keep their data until then, and the store does so by itself only about once a minute.
 type checkpointer struct {
 	*Controller
-	changes map[kv.GroupID]exportChange
+	changes map[clusterid.GroupID]exportChange
 	// flushed, unless nil, is closed once the last flush that runRound started has ended.
 	flushed <-chan struct{}
 }
 
 // exportChange holds the standbys and witnesses of a group, and when this node first saw them.
 type exportChange struct {
-	nodes []kv.NodeID
+	nodes []clusterid.NodeID
 	time  time.Time
 }
 
 func (c *checkpointer) runRound(context.Context) (err error) {
 	previous, needsFlush := c.changes, false
-	c.changes = map[kv.GroupID]exportChange{}
+	c.changes = map[clusterid.GroupID]exportChange{}
 	for _, group := range c.Registry.Get().ListGroups() {
 		if !slices.Contains(group.Standbys, c.Host.Node) {
 			continue

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -52,7 +52,7 @@ func TestDecommissionUnderLoad(t *testing.T) {
 		if _, err := connection.Exec(t.Context(), "SELECT regionsql.decommission_node(1)"); err == nil {
 			t.Fatal("a region was left with fewer nodes than voters")
 		}
-		var added kv.NodeID
+		var added clusterid.NodeID
 		for _, id := range cluster.ListNodes("us-east") {
 			added = cluster.AddNode("us-east")
 			servertest.Execute(t, connection, "SELECT regionsql.decommission_node($1)", int(id))
@@ -110,7 +110,7 @@ func TestRangesAndGroupsFollowSize(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT bool_and(start_key NOT LIKE '%,%') FROM regionsql.ranges")
 
 		// With the default sizes and an idle region, all but the manual split is undone.
-		cluster.Configure = func(_ kv.NodeID, config *server.Config) {
+		cluster.Configure = func(_ clusterid.NodeID, config *server.Config) {
 			config.Placement = placement.Policy{BalanceInterval: 2 * time.Second, IdleTimeout: time.Second}
 		}
 		cluster.Restart(cluster.ListNodes()...)
@@ -130,9 +130,9 @@ func TestLoadSpreadsOnlyFromBusyLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requestCost atomic.Int64
 		var started atomic.Pointer[servertest.Cluster]
-		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id clusterid.NodeID, config *server.Config) {
 			config.Placement = placement.Policy{BalanceInterval: 4 * time.Second, MeasureBusyTime: func() (busyTime time.Duration) {
-				for group := kv.GlobalGroup + 1; group < 20 && requestCost.Load() > 0; group++ {
+				for group := clusterid.GlobalGroup + 1; group < 20 && requestCost.Load() > 0; group++ {
 					busyTime += time.Duration(started.Load().GetServer(id).Placement().Host.CountRequests(group))
 				}
 				return busyTime * time.Duration(requestCost.Load())

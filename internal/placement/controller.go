@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
@@ -89,7 +90,7 @@ type Controller struct {
 	runningMoves sync.Map
 	keysCalls    chan transport.Request
 	// exportStatuses holds the results of GetExportStatus.
-	exportStatuses atomic.Pointer[map[kv.GroupID]ExportStatus]
+	exportStatuses atomic.Pointer[map[clusterid.GroupID]ExportStatus]
 }
 
 // NewController returns a controller that answers other nodes. Its background work is in Run.
@@ -131,7 +132,7 @@ func (c *Controller) Run(ctx context.Context) {
 }
 
 // IsLeader reports whether this node leads the group id.
-func (c *Controller) IsLeader(id kv.GroupID) bool {
+func (c *Controller) IsLeader(id clusterid.GroupID) bool {
 	group := c.Replication.GetGroup(id)
 	return group != nil && group.HasLease()
 }

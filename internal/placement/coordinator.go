@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
@@ -28,16 +29,16 @@ type coordinator struct {
 	baseline       Reports
 	baselineTime   time.Time
 	idleDuration   time.Duration
-	overloadCounts map[kv.NodeID]int
-	spreadPlans    map[kv.Partition]spreadPlan
+	overloadCounts map[clusterid.NodeID]int
+	spreadPlans    map[kvkey.Partition]spreadPlan
 	// surveyedInputs holds the input of each partition's last survey.
-	surveyedInputs map[kv.Partition]spreadInput
+	surveyedInputs map[kvkey.Partition]spreadInput
 }
 
 func newCoordinator(controller *Controller) *coordinator {
 	return &coordinator{
-		Controller: controller, overloadCounts: map[kv.NodeID]int{},
-		spreadPlans: map[kv.Partition]spreadPlan{}, surveyedInputs: map[kv.Partition]spreadInput{},
+		Controller: controller, overloadCounts: map[clusterid.NodeID]int{},
+		spreadPlans: map[kvkey.Partition]spreadPlan{}, surveyedInputs: map[kvkey.Partition]spreadInput{},
 	}
 }
 
@@ -60,7 +61,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	dead := c.liveness.findDeadNodes(c.DeadNodeTimeout)
 	p.stalledGroups = c.findStalledGroups(ctx, p.view, reports, dead)
 	// A retirement waits for the frontier (X2), which may be waiting for a repair of the same plan.
-	var retired []kv.GroupID
+	var retired []clusterid.GroupID
 	if !c.Host.IsFrontierStalled(c.Host.Region) {
 		retired = p.planRetirements()
 	}
@@ -131,7 +132,7 @@ func (c *coordinator) isElected(nodes []*topology.Node) bool {
 	return (rank == 0 || rank > 0 && isUnpolled) && c.Host.Clock.Check() == nil
 }
 
-func (c *coordinator) executePlan(ctx context.Context, p *planner, retired []kv.GroupID) error {
+func (c *coordinator) executePlan(ctx context.Context, p *planner, retired []clusterid.GroupID) error {
 	for _, division := range p.divisions {
 		keys, err := c.requestKeys(ctx, p.view, division.request)
 		if err != nil {

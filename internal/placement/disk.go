@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -22,14 +22,14 @@ func GetReservedBytes(totalBytes uint64) uint64 {
 
 // hasDiskSpace reports whether node's disk can take byteCount more. It is true if the disk is unknown, as
 // are those of other regions, whose coordinators move a read replica that does not fit.
-func (a *allocator) hasDiskSpace(node kv.NodeID, byteCount uint64) bool {
+func (a *allocator) hasDiskSpace(node clusterid.NodeID, byteCount uint64) bool {
 	report := a.reports[node]
 	return report == nil || report.TotalBytes == 0 ||
 		report.FreeBytes >= byteCount+GetReservedBytes(report.TotalBytes)
 }
 
-func (a *allocator) haveDiskSpace(nodes []kv.NodeID, byteCount uint64) bool {
-	return !slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return !a.hasDiskSpace(node, byteCount) })
+func (a *allocator) haveDiskSpace(nodes []clusterid.NodeID, byteCount uint64) bool {
+	return !slices.ContainsFunc(nodes, func(node clusterid.NodeID) bool { return !a.hasDiskSpace(node, byteCount) })
 }
 
 // getGroupBytes returns the size of the largest reported replica of group.
@@ -70,11 +70,11 @@ func (p *planner) balanceDisks(loads regionLoad) bool {
 }
 
 // moveReplicaBySize moves a regional replica of over minBytes and at most maxBytes, if one fits.
-func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint64, reason string) bool {
+func (p *planner) moveReplicaBySize(from, to clusterid.NodeID, minBytes, maxBytes uint64, reason string) bool {
 	// A replica that is still being copied or removed makes its node's size misleading.
 	for _, group := range p.view.ListGroups() {
 		isCopying := group.HasReplica(to) && p.reports[to].FindReplica(group.ID).AppliedIndex == 0
-		isRemoving := group.ID != kv.GlobalGroup && !group.HasReplica(from) &&
+		isRemoving := group.ID != clusterid.GlobalGroup && !group.HasReplica(from) &&
 			p.reports[from].FindReplica(group.ID).AppliedIndex != 0
 		if isCopying || isRemoving {
 			return false
@@ -82,7 +82,7 @@ func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint6
 	}
 	for _, group := range p.listMovableReplicas(from, to) {
 		size := p.reports[from].FindReplica(group.ID).DiskBytes
-		if group.ID != kv.GlobalGroup && size > minBytes && size <= maxBytes && p.hasDiskSpace(to, size) {
+		if group.ID != clusterid.GlobalGroup && size > minBytes && size <= maxBytes && p.hasDiskSpace(to, size) {
 			p.moveReplica(group, from, to, reason)
 			return true
 		}

@@ -9,8 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -26,7 +27,7 @@ const (
 
 // keysRequest asks a group's leader for weightedKeys, by load or by size.
 type keysRequest struct {
-	group    kv.GroupID
+	group    clusterid.GroupID
 	isByLoad bool
 }
 
@@ -61,8 +62,8 @@ func (k weightedKeys) sumWeights() (sum int64) {
 }
 
 // getSpan returns the span from the key at index to the next key or the end of its directory entry.
-func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
-	span := kv.Span{Start: k[index].routingKey, End: view.FindEntry(k[index].routingKey).Span.End}
+func (k weightedKeys) getSpan(view *topology.Topology, index int) kvkey.Span {
+	span := kvkey.Span{Start: k[index].routingKey, End: view.FindEntry(k[index].routingKey).Span.End}
 	if index+1 < len(k) && span.Contains(k[index+1].routingKey) {
 		span.End = k[index+1].routingKey
 	}
@@ -71,14 +72,14 @@ func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
 
 // cutSpan divides span into pieces of about maxWeight. The last piece comes first, since a load in key order
 // writes there.
-func (k weightedKeys) cutSpan(span kv.Span, maxWeight int64) (pieces []kv.Span) {
+func (k weightedKeys) cutSpan(span kvkey.Span, maxWeight int64) (pieces []kvkey.Span) {
 	var weight int64
 	for _, key := range slices.Backward(k) {
 		if !span.Contains(key.routingKey) || bytes.Equal(key.routingKey, span.Start) {
 			continue
 		}
 		if weight += key.weight; weight >= maxWeight {
-			pieces, span.End, weight = append(pieces, kv.Span{Start: key.routingKey, End: span.End}), key.routingKey, 0
+			pieces, span.End, weight = append(pieces, kvkey.Span{Start: key.routingKey, End: span.End}), key.routingKey, 0
 		}
 	}
 	return append(pieces, span)
@@ -135,7 +136,7 @@ func (c *Controller) weighKeys(ctx context.Context, payload []byte) (weightedKey
 	if request.IsByLoad {
 		weigh = c.weighByLoad
 	}
-	keys, err := weigh(kv.GroupID(request.Group))
+	keys, err := weigh(clusterid.GroupID(request.Group))
 	for i := 0; i < len(keys) && err == nil; i++ {
 		keys[i].routingKey, err = c.AlignSplitKey(ctx, keys[i].routingKey)
 	}
@@ -156,7 +157,7 @@ func (c *Controller) weighKeys(ctx context.Context, payload []byte) (weightedKey
 }
 
 // weighByLoad offers each recently requested key.
-func (c *Controller) weighByLoad(group kv.GroupID) (keys weightedKeys, _ error) {
+func (c *Controller) weighByLoad(group clusterid.GroupID) (keys weightedKeys, _ error) {
 	if samples := c.Host.ListSampledKeys(group); len(samples) >= minSampleCount {
 		for _, sample := range samples {
 			keys = append(keys, weightedKey{sample, 1})
@@ -165,7 +166,7 @@ func (c *Controller) weighByLoad(group kv.GroupID) (keys weightedKeys, _ error) 
 	return keys, nil
 }
 
-func (c *Controller) weighBySize(group kv.GroupID) (keys weightedKeys, err error) {
+func (c *Controller) weighBySize(group clusterid.GroupID) (keys weightedKeys, err error) {
 	// Only flushed rows have a size.
 	if err := c.Host.Engine.Flush(); err != nil {
 		return nil, err
@@ -197,7 +198,7 @@ func (p *planner) addDivisionMove(planned division, keys weightedKeys) {
 
 // chooseSuffix returns the end part of a directory entry whose share of the keys' weight is closest
 // to percent, unless moving nothing comes as close.
-func chooseSuffix(view *topology.Topology, percent int, keys weightedKeys) (best kv.Span) {
+func chooseSuffix(view *topology.Topology, percent int, keys weightedKeys) (best kvkey.Span) {
 	goal := keys.sumWeights() * int64(percent) / 100
 	// A move that corrects less than a quarter of the imbalance is not worth a directory entry.
 	bestError := goal * 3 / 4
@@ -209,7 +210,7 @@ func chooseSuffix(view *topology.Topology, percent int, keys weightedKeys) (best
 		}
 		suffix += key.weight
 		if difference := max(suffix-goal, goal-suffix); difference < bestError {
-			best, bestError = kv.Span{Start: key.routingKey, End: entry.Span.End}, difference
+			best, bestError = kvkey.Span{Start: key.routingKey, End: entry.Span.End}, difference
 		}
 	}
 	return best

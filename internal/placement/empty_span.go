@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
@@ -14,8 +15,8 @@ import (
 const emptySpanTimeout = 20 * time.Second
 
 // PlaceEmptySpan is kv.Store.PlaceEmptySpan. It returns once the part of span in the group of its start has moved.
-func (c *Controller) PlaceEmptySpan(ctx context.Context, span kv.Span) {
-	home := kv.GetPartition(span.Start).Home
+func (c *Controller) PlaceEmptySpan(ctx context.Context, span kvkey.Span) {
+	home := kvkey.GetPartition(span.Start).Home
 	if view := c.Registry.Get(); c.DisableBalancing || len(view.ListRegionNodes(home)) <= view.VoterCount {
 		return
 	}
@@ -24,7 +25,7 @@ func (c *Controller) PlaceEmptySpan(ctx context.Context, span kv.Span) {
 	var target *topology.Group
 	err := c.waitForTopology(ctx, func(view *topology.Topology) bool {
 		entry := view.FindEntry(span.Start)
-		return entry != nil && !view.Partitions[kv.GetPartition(span.Start)].IsMoving(entry.Group)
+		return entry != nil && !view.Partitions[kvkey.GetPartition(span.Start)].IsMoving(entry.Group)
 	})
 	if err == nil {
 		err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
@@ -71,7 +72,7 @@ func (p *planner) chooseLoadTarget(source *topology.Group) *topology.Group {
 	} else if len(candidates) == 0 {
 		return p.findOrAddTarget(source, 0)
 	}
-	entryCounts := map[kv.GroupID]int{}
+	entryCounts := map[clusterid.GroupID]int{}
 	for _, entry := range p.view.Partitions[source.Partition].Entries {
 		entryCounts[entry.Group]++
 	}

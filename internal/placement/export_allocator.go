@@ -3,7 +3,7 @@ package placement
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -34,15 +34,15 @@ func (a *allocator) countStandbyRegions(group *topology.Group) int {
 // chosen before it. Among equals it prefers a peer of the group's leader, and then the least weight. A nil rank rules a
 // node out. A drained node keeps its role, since it is about to restart, but gets no new one.
 func (a *allocator) chooseExportNodes(
-	group *topology.Group, count int, isUsable func(kv.NodeID) bool,
+	group *topology.Group, count int, isUsable func(clusterid.NodeID) bool,
 	getRank func(node *topology.Node, chosen []*topology.Node) []int,
-) (chosenIDs []kv.NodeID) {
+) (chosenIDs []clusterid.NodeID) {
 	candidates := slices.DeleteFunc(a.listExportCandidates(group), func(node *topology.Node) bool {
 		return node.State == topology.Draining && !group.IsExportedTo(node.ID)
 	})
 	sharedCounts, weights := a.countSharedGroups(group), a.computeWeights()
 	for chosen := []*topology.Node(nil); len(chosen) < count; {
-		ranks := map[kv.NodeID][]int{}
+		ranks := map[clusterid.NodeID][]int{}
 		for _, node := range candidates {
 			if rank := getRank(node, chosen); rank != nil {
 				ranks[node.ID] = append(rank, rankTrueFirst(sharedCounts[node.ID] > 0), weights[node.ID], int(node.ID))
@@ -74,9 +74,9 @@ func countNeighbours(node *topology.Node, others []*topology.Node) (regionCount,
 
 // chooseStandbys returns the intended standbys of group, in different regions. A read replica is the best one, since it
 // costs no further copy of the rows, unless it is being replaced. The nodes in stuck are a last resort.
-func (a *allocator) chooseStandbys(group *topology.Group, stuck []kv.NodeID) []kv.NodeID {
+func (a *allocator) chooseStandbys(group *topology.Group, stuck []clusterid.NodeID) []clusterid.NodeID {
 	count := a.countStandbyRegions(group)
-	isUsable := func(node kv.NodeID) bool {
+	isUsable := func(node clusterid.NodeID) bool {
 		if !a.isLive(node) {
 			return false
 		}
@@ -110,7 +110,7 @@ func (a *allocator) chooseStandbys(group *topology.Group, stuck []kv.NodeID) []k
 //
 // If the frontier needs only one region, the nearest gets two. A lost packet stalls one connection for a round trip, and
 // the frontier would otherwise fall back to the second nearest region for several percent of the time.
-func (a *allocator) chooseWitnesses(group *topology.Group, standbys []kv.NodeID) []kv.NodeID {
+func (a *allocator) chooseWitnesses(group *topology.Group, standbys []clusterid.NodeID) []clusterid.NodeID {
 	getRank := func(node *topology.Node, chosen []*topology.Node) []int {
 		regionCount, zoneCount := countNeighbours(node, chosen)
 		return []int{

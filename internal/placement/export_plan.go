@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -27,7 +27,7 @@ type exportPlanner struct {
 }
 
 // planGroup returns the next version of group, or nil if it needs no change. It replaces the standbys in stuck.
-func (p *exportPlanner) planGroup(group *topology.Group, stuck []kv.NodeID) *topology.Group {
+func (p *exportPlanner) planGroup(group *topology.Group, stuck []clusterid.NodeID) *topology.Group {
 	next := group.Edit()
 	if p.view.IsExcluded(group.Partition) {
 		clearExport(next)
@@ -51,14 +51,14 @@ func clearExport(edited *topology.Group) {
 // convergeNodes returns the next list of the witnesses or the standbys of group. It keeps all current nodes until the
 // intended ones are in enough regions, and isReady accepts each.
 func (p *exportPlanner) convergeNodes(
-	group *topology.Group, current, intended []kv.NodeID, isReady func(kv.NodeID) bool,
-) []kv.NodeID {
-	var candidates []kv.NodeID
+	group *topology.Group, current, intended []clusterid.NodeID, isReady func(clusterid.NodeID) bool,
+) []clusterid.NodeID {
+	var candidates []clusterid.NodeID
 	for _, node := range p.listExportCandidates(group) {
 		candidates = append(candidates, node.ID)
 	}
 	surplus := subtractNodes(current, intended)
-	isPending := func(node kv.NodeID) bool { return !slices.Contains(current, node) || !isReady(node) }
+	isPending := func(node clusterid.NodeID) bool { return !slices.Contains(current, node) || !isReady(node) }
 	switch {
 	case len(surplus) == 0 && len(intended) == len(current):
 		return current
@@ -69,7 +69,7 @@ func (p *exportPlanner) convergeNodes(
 	return intended
 }
 
-func (p *exportPlanner) planStandbys(edited *topology.Group, stuck []kv.NodeID) (intended []kv.NodeID) {
+func (p *exportPlanner) planStandbys(edited *topology.Group, stuck []clusterid.NodeID) (intended []clusterid.NodeID) {
 	intended = p.chooseStandbys(edited, stuck)
 	if len(intended) > 0 && slices.Contains(stuck, intended[0]) && p.hasGap(edited) {
 		// The frontier waits for a checkpoint above it, and no other node can store one. So this node stops being a
@@ -78,15 +78,15 @@ func (p *exportPlanner) planStandbys(edited *topology.Group, stuck []kv.NodeID) 
 		return intended
 	}
 	witnessCount := len(p.listCurrentWitnesses(edited))
-	edited.Standbys = p.convergeNodes(edited, edited.Standbys, intended, func(node kv.NodeID) bool {
+	edited.Standbys = p.convergeNodes(edited, edited.Standbys, intended, func(node clusterid.NodeID) bool {
 		return p.countContinuingWitnesses(edited, node) >= max(1, witnessCount)
 	})
 	return intended
 }
 
-func (p *exportPlanner) planWitnesses(edited *topology.Group, standbys []kv.NodeID) {
+func (p *exportPlanner) planWitnesses(edited *topology.Group, standbys []clusterid.NodeID) {
 	intended, current := p.chooseWitnesses(edited, standbys), p.listCurrentWitnesses(edited)
-	edited.Witnesses = p.convergeNodes(edited, edited.Witnesses, intended, func(node kv.NodeID) bool {
+	edited.Witnesses = p.convergeNodes(edited, edited.Witnesses, intended, func(node clusterid.NodeID) bool {
 		return slices.Contains(current, node)
 	})
 }
@@ -103,11 +103,11 @@ func (p *exportPlanner) planState(edited *topology.Group) {
 
 // listStuckStandbys returns the standbys that keep the witnesses of group from reporting, or from releasing entries above
 // their quota. It returns none while a standby is waiting for its first snapshot.
-func (p *exportPlanner) listStuckStandbys(group *topology.Group) []kv.NodeID {
-	isSeeding := func(node kv.NodeID) bool {
+func (p *exportPlanner) listStuckStandbys(group *topology.Group) []clusterid.NodeID {
+	isSeeding := func(node clusterid.NodeID) bool {
 		return p.reports[node] != nil && p.reports[node].FindReplica(group.ID).AppliedIndex == 0
 	}
-	isOverQuota := func(node kv.NodeID) bool { return p.reports[node].FindWitness(group.ID).IsOverQuota }
+	isOverQuota := func(node clusterid.NodeID) bool { return p.reports[node].FindWitness(group.ID).IsOverQuota }
 	// While the frontier is stalled, any other standby would stop as well.
 	isReplaceable := p.polledAt.Sub(p.frontier) < maxActiveClosedLag && len(group.Standbys) <= p.countStandbyRegions(group)
 	switch {
@@ -115,7 +115,7 @@ func (p *exportPlanner) listStuckStandbys(group *topology.Group) []kv.NodeID {
 	case p.hasGap(group):
 		return group.Standbys
 	case isReplaceable && slices.ContainsFunc(group.Witnesses, isOverQuota):
-		return slices.DeleteFunc(slices.Clone(group.Standbys), func(node kv.NodeID) bool {
+		return slices.DeleteFunc(slices.Clone(group.Standbys), func(node clusterid.NodeID) bool {
 			return p.reports[node].FindReplica(group.ID).isCurrent()
 		})
 	}
@@ -131,8 +131,8 @@ func (p *exportPlanner) hasGap(group *topology.Group) bool {
 
 // listReceivingWitnesses returns the witnesses that have synced a recent closed timestamp of group, and the full ones that
 // need a new standby. One whose report the frontier has not reached needs none yet: the standby waits for the frontier.
-func (p *exportPlanner) listReceivingWitnesses(group *topology.Group) []kv.NodeID {
-	return slices.DeleteFunc(slices.Clone(group.Witnesses), func(node kv.NodeID) bool {
+func (p *exportPlanner) listReceivingWitnesses(group *topology.Group) []clusterid.NodeID {
+	return slices.DeleteFunc(slices.Clone(group.Witnesses), func(node clusterid.NodeID) bool {
 		log := p.reports[node].FindWitness(group.ID)
 		if log.IsFull {
 			return log.IsContiguous && log.Closed > p.frontier
@@ -142,8 +142,8 @@ func (p *exportPlanner) listReceivingWitnesses(group *topology.Group) []kv.NodeI
 }
 
 // listCurrentWitnesses returns those of listReceivingWitnesses that report to the global leader.
-func (p *exportPlanner) listCurrentWitnesses(group *topology.Group) []kv.NodeID {
-	return slices.DeleteFunc(p.listReceivingWitnesses(group), func(node kv.NodeID) bool {
+func (p *exportPlanner) listCurrentWitnesses(group *topology.Group) []clusterid.NodeID {
+	return slices.DeleteFunc(p.listReceivingWitnesses(group), func(node clusterid.NodeID) bool {
 		log := p.reports[node].FindWitness(group.ID)
 		return !log.IsContiguous || log.IsFull
 	})
@@ -151,7 +151,7 @@ func (p *exportPlanner) listCurrentWitnesses(group *topology.Group) []kv.NodeID 
 
 // countContinuingWitnesses returns the number of current witnesses whose log a recovery could replay on the store of
 // standby.
-func (p *exportPlanner) countContinuingWitnesses(group *topology.Group, standby kv.NodeID) (count int) {
+func (p *exportPlanner) countContinuingWitnesses(group *topology.Group, standby clusterid.NodeID) (count int) {
 	replica := p.reports[standby].FindReplica(group.ID)
 	for _, node := range p.listCurrentWitnesses(group) {
 		if replica.IsStoreExported && p.reports[node].FindWitness(group.ID).FirstIndex <= replica.DurableIndex+1 {
@@ -163,7 +163,7 @@ func (p *exportPlanner) countContinuingWitnesses(group *topology.Group, standby 
 
 func (p *exportPlanner) describeExport(group *topology.Group) (status ExportStatus) {
 	witnesses := p.listCurrentWitnesses(group)
-	standbys := slices.DeleteFunc(slices.Clone(group.Standbys), func(node kv.NodeID) bool {
+	standbys := slices.DeleteFunc(slices.Clone(group.Standbys), func(node clusterid.NodeID) bool {
 		return p.countContinuingWitnesses(group, node) == 0
 	})
 	return ExportStatus{
@@ -172,12 +172,12 @@ func (p *exportPlanner) describeExport(group *topology.Group) (status ExportStat
 	}
 }
 
-func subtractNodes(nodes, removed []kv.NodeID) []kv.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool { return slices.Contains(removed, node) })
+func subtractNodes(nodes, removed []clusterid.NodeID) []clusterid.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node clusterid.NodeID) bool { return slices.Contains(removed, node) })
 }
 
-func (p *exportPlanner) countRegions(nodes []kv.NodeID) int {
-	regions := map[kv.RegionID]bool{}
+func (p *exportPlanner) countRegions(nodes []clusterid.NodeID) int {
+	regions := map[clusterid.RegionID]bool{}
 	for _, node := range nodes {
 		regions[p.view.Nodes[node].Region] = true
 	}

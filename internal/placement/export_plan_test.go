@@ -6,22 +6,23 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
 )
 
 const (
-	exportedGroup   kv.GroupID = 2
-	checkpointIndex uint64     = 10
+	exportedGroup   clusterid.GroupID = 2
+	checkpointIndex uint64            = 10
 )
 
 // newCurrentExportPlanner returns a planner to which every node reports a current witness and a standby of exportedGroup.
 func newCurrentExportPlanner(view *topology.Topology) *exportPlanner {
 	p := &exportPlanner{allocator: allocator{view: view, reports: Reports{}}, polledAt: hlc.Timestamp(time.Hour)}
 	p.frontier = p.polledAt
-	p.isLive = func(node kv.NodeID) bool { return p.reports[node] != nil }
+	p.isLive = func(node clusterid.NodeID) bool { return p.reports[node] != nil }
 	for node := range view.Nodes {
 		p.reports[node] = &NodeReport{
 			Replicas: []ReplicaReport{{
@@ -36,7 +37,7 @@ func newCurrentExportPlanner(view *topology.Topology) *exportPlanner {
 }
 
 // planUntilStable returns the version of exportedGroup that needs no further change. Only the first round gets stuck.
-func planUntilStable(t *testing.T, p *exportPlanner, stuck ...kv.NodeID) *topology.Group {
+func planUntilStable(t *testing.T, p *exportPlanner, stuck ...clusterid.NodeID) *topology.Group {
 	t.Helper()
 	for range 10 {
 		next := p.planGroup(p.view.Groups[exportedGroup], stuck)
@@ -55,8 +56,8 @@ func hasSameCopies(first, second *topology.Group) bool {
 
 func TestNewGroupHasTwoWitnessesInOneRegionAndNeedsNoRepair(t *testing.T) {
 	for regionCount, expectedCounts := range map[int][]int{1: nil, 2: {3}, 3: {2, 2}, 4: {1, 1, 2}, 5: {1, 1, 2}, 7: {1, 1, 2}} {
-		p := newCurrentExportPlanner(buildTopology(regionCount, 3, kv.Partition{Home: 1, Class: 2}))
-		group, counts := p.view.Groups[exportedGroup], map[kv.RegionID]int{}
+		p := newCurrentExportPlanner(buildTopology(regionCount, 3, kvkey.Partition{Home: 1, Class: 2}))
+		group, counts := p.view.Groups[exportedGroup], map[clusterid.RegionID]int{}
 		for _, node := range group.Witnesses {
 			counts[p.view.Nodes[node].Region]++
 		}
@@ -76,8 +77,8 @@ func TestGroupsOfOneLeaderShareTheirWitnesses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := newPlanner(view, kv.GlobalHome, Policy{}, nil)
-	p.addPartitions([]kv.Partition{{Home: 1}, {Home: 1, Class: 1}})
+	p := newPlanner(view, clusterid.GlobalHome, Policy{}, nil)
+	p.addPartitions([]kvkey.Partition{{Home: 1}, {Home: 1, Class: 1}})
 	first, second := p.view.Groups[exportedGroup], p.view.Groups[exportedGroup+1]
 	// The nearest region has one read replica but two witnesses, so both groups share one further peer there.
 	others := subtractNodes(slices.Concat(first.Standbys, first.Witnesses, second.Witnesses), second.ReadReplicas)
@@ -87,9 +88,9 @@ func TestGroupsOfOneLeaderShareTheirWitnesses(t *testing.T) {
 }
 
 func TestWitnessesMoveToTheNearestRegions(t *testing.T) {
-	p := newCurrentExportPlanner(buildTopology(7, 1, kv.Partition{Home: 1, Class: 1}))
-	p.distanceRanks = map[kv.RegionID]int{2: 60, 3: 50, 4: 40, 5: 30, 6: 20, 7: 10}
-	if witnesses := planUntilStable(t, p).Witnesses; !slices.Equal(witnesses, []kv.NodeID{7, 6, 5, 4}) {
+	p := newCurrentExportPlanner(buildTopology(7, 1, kvkey.Partition{Home: 1, Class: 1}))
+	p.distanceRanks = map[clusterid.RegionID]int{2: 60, 3: 50, 4: 40, 5: 30, 6: 20, 7: 10}
+	if witnesses := planUntilStable(t, p).Witnesses; !slices.Equal(witnesses, []clusterid.NodeID{7, 6, 5, 4}) {
 		t.Errorf("the witnesses are %v", witnesses)
 	}
 }
@@ -100,7 +101,7 @@ func TestX3StandbyIsRemovedOnlyOnceItsSuccessorCanRecoverTheGroup(t *testing.T) 
 		"a checkpoint before the log": func(report *NodeReport) { report.Replicas[0].DurableIndex-- },
 		"no reporting witness":        func(report *NodeReport) { report.Witnesses[0].IsContiguous = false },
 	} {
-		view := buildTopology(3, 3, kv.Partition{Home: 1, Class: 1})
+		view := buildTopology(3, 3, kvkey.Partition{Home: 1, Class: 1})
 		leaving := view.Nodes[view.Groups[exportedGroup].Standbys[0]].Edit()
 		leaving.State = topology.Decommissioning
 		p := newCurrentExportPlanner(view.Merge(leaving))
@@ -117,7 +118,7 @@ func TestX3StandbyIsRemovedOnlyOnceItsSuccessorCanRecoverTheGroup(t *testing.T) 
 }
 
 func TestDrainedNodesAndIrreplaceableDeadOnesKeepTheirRoles(t *testing.T) {
-	view := buildTopology(3, 3, kv.Partition{Home: 1, Class: 1})
+	view := buildTopology(3, 3, kvkey.Partition{Home: 1, Class: 1})
 	group := view.Groups[exportedGroup]
 	drained := view.Nodes[group.Standbys[0]].Edit()
 	drained.State = topology.Draining
@@ -132,7 +133,7 @@ func TestDrainedNodesAndIrreplaceableDeadOnesKeepTheirRoles(t *testing.T) {
 }
 
 func TestStandbyThatFillsTheWitnessesIsReplacedUnlessTheFrontierIsStalled(t *testing.T) {
-	p := newCurrentExportPlanner(buildTopology(2, 3, kv.Partition{Home: 1, Class: 1}))
+	p := newCurrentExportPlanner(buildTopology(2, 3, kvkey.Partition{Home: 1, Class: 1}))
 	group := p.view.Groups[exportedGroup]
 	lagging := p.reports[group.Standbys[0]]
 	lagging.Replicas[0].ClosedLag, lagging.Witnesses[0].IsOverQuota = time.Minute, true
@@ -147,12 +148,12 @@ func TestStandbyThatFillsTheWitnessesIsReplacedUnlessTheFrontierIsStalled(t *tes
 }
 
 func TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem(t *testing.T) {
-	p := newCurrentExportPlanner(buildTopology(3, 3, kv.Partition{Home: 1, Class: 1}))
+	p := newCurrentExportPlanner(buildTopology(3, 3, kvkey.Partition{Home: 1, Class: 1}))
 	group, closed := p.view.Groups[exportedGroup], p.polledAt.Add(-time.Minute)
 	for _, report := range p.reports {
 		report.Witnesses[0].Closed, report.Witnesses[0].IsFull = closed, true
 	}
-	for frontier, expected := range map[hlc.Timestamp][]kv.NodeID{closed - 1: nil, closed: group.Standbys} {
+	for frontier, expected := range map[hlc.Timestamp][]clusterid.NodeID{closed - 1: nil, closed: group.Standbys} {
 		p.frontier = frontier
 		if stuck := p.listStuckStandbys(group); !slices.Equal(stuck, expected) {
 			t.Errorf("with the frontier %v before the logs' end, %v are stuck, expected %v", closed.Sub(frontier), stuck, expected)
@@ -161,9 +162,9 @@ func TestStandbyOfFullWitnessesIsReplacedOnceTheFrontierHasReachedThem(t *testin
 }
 
 func TestDroppedRegionKeepsALogUntilAnotherWitnessContainsIt(t *testing.T) {
-	p := newCurrentExportPlanner(buildTopology(3, 1, kv.Partition{Home: 1, Class: 1}))
+	p := newCurrentExportPlanner(buildTopology(3, 1, kvkey.Partition{Home: 1, Class: 1}))
 	group := p.view.Groups[exportedGroup].Edit()
-	group.Standbys, group.Witnesses = []kv.NodeID{2}, []kv.NodeID{2}
+	group.Standbys, group.Witnesses = []clusterid.NodeID{2}, []clusterid.NodeID{2}
 	for successor, expected := range map[witness.Range]bool{
 		{FirstIndex: checkpointIndex + 1, Closed: p.polledAt, IsContiguous: true}:     false,
 		{FirstIndex: checkpointIndex + 2, Closed: p.polledAt, IsContiguous: true}:     true,

@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
@@ -48,7 +48,7 @@ func AddInitialExportPolicies(view *topology.Topology, settings ExportSettings) 
 
 // SetExportPolicy changes the settings of region. A lower setting takes effect at once, also while the region's frontier
 // is stalled. A higher one does once the groups have their witnesses and standbys.
-func (c *Controller) SetExportPolicy(ctx context.Context, region kv.RegionID, settings ExportSettings) error {
+func (c *Controller) SetExportPolicy(ctx context.Context, region clusterid.RegionID, settings ExportSettings) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		policy := view.EditExportPolicy(region)
 		if err := settings.applyTo(policy, view); err != nil {
@@ -85,7 +85,7 @@ func (p *planner) excludeGroups() error {
 }
 
 // editExportPolicy returns the next version of the policy of region, which is the same one throughout a plan.
-func (p *planner) editExportPolicy(region kv.RegionID) *topology.ExportPolicy {
+func (p *planner) editExportPolicy(region clusterid.RegionID) *topology.ExportPolicy {
 	next := p.view.EditExportPolicy(region)
 	if !p.isChanged(next) {
 		p.addChange(next)
@@ -106,7 +106,7 @@ func (p *planner) planEnforcedLosses() {
 
 // CountToleratedLosses returns the lowest ReplicaReport.ToleratedLosses of the groups that region includes, or
 // topology.MaxToleratedLosses if there is none. A group that does not limit the frontier, or has no leader, tolerates none.
-func (r Reports) CountToleratedLosses(view *topology.Topology, region kv.RegionID) int {
+func (r Reports) CountToleratedLosses(view *topology.Topology, region clusterid.RegionID) int {
 	lossCount := topology.MaxToleratedLosses
 	for _, group := range view.ListGroups() {
 		if group.Partition.Home != region || view.IsExcluded(group.Partition) {

@@ -15,7 +15,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -79,7 +79,7 @@ func findGroup(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, 
 	t.Helper()
 	id := servertest.QueryValue[int](t, connection,
 		"SELECT group_id FROM regionsql.ranges WHERE table_name = $1 AND start_key IS NULL", table)
-	return cluster.GetServer(1).Placement().Registry.Get().Groups[kv.GroupID(id)]
+	return cluster.GetServer(1).Placement().Registry.Get().Groups[clusterid.GroupID(id)]
 }
 
 func TestExportSettingsThatCannotHoldAreRefused(t *testing.T) {
@@ -172,8 +172,8 @@ func (c recordingConnection) Read(buffer []byte) (int, error) {
 
 func TestNoByteOfAnExcludedTableLeavesItsRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		networks := map[kv.NodeID]*recordingNetwork{1: {}, 3: {}}
-		cluster := startCluster(t, servertest.Options{NodesPerRegion: 1, Configure: func(id kv.NodeID, config *server.Config) {
+		networks := map[clusterid.NodeID]*recordingNetwork{1: {}, 3: {}}
+		cluster := startCluster(t, servertest.Options{NodesPerRegion: 1, Configure: func(id clusterid.NodeID, config *server.Config) {
 			if network := networks[id]; network != nil {
 				network.Network, config.Network = config.Network, network
 			}
@@ -222,7 +222,7 @@ func TestEnforcedLossesFollowTheNumberOfRegions(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, time.Minute, hasLosses, "{1,1,1}")
 		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT bool_and(state = 'open') FROM regionsql.regions")
 		servertest.Execute(t, connection, "SELECT regionsql.drop_region('us-west')")
-		if group := findGroup(t, cluster, connection, "east"); !slices.Equal(group.Standbys, []kv.NodeID{added}) {
+		if group := findGroup(t, cluster, connection, "east"); !slices.Equal(group.Standbys, []clusterid.NodeID{added}) {
 			t.Errorf("after the drop the standbys are %v, expected node %d", group.Standbys, added)
 		}
 		servertest.WaitUntilTrue(t, connection, 5*time.Second, hasLosses, "{0,1}")

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
@@ -30,7 +30,7 @@ type exporter struct {
 	liveness livenessTracker
 	polledAt time.Time
 	// stuckPollCounts holds the consecutive polls in which each group had stuck standbys.
-	stuckPollCounts map[kv.GroupID]int
+	stuckPollCounts map[clusterid.GroupID]int
 }
 
 // runRound is called once per moveInterval, but polls that often only for a group whose assignment is awaited.
@@ -60,7 +60,7 @@ func (e *exporter) runRound(ctx context.Context) error {
 // recordPoll updates the state that spans rounds, after nodes were asked for the reports of p.
 func (e *exporter) recordPoll(p *exportPlanner, nodes []*topology.Node, groups []*topology.Group) {
 	e.liveness.recordPoll(nodes, p.reports)
-	stuckPollCounts, statuses := map[kv.GroupID]int{}, map[kv.GroupID]ExportStatus{}
+	stuckPollCounts, statuses := map[clusterid.GroupID]int{}, map[clusterid.GroupID]ExportStatus{}
 	for _, group := range groups {
 		if len(p.listStuckStandbys(group)) > 0 {
 			stuckPollCounts[group.ID] = e.stuckPollCounts[group.ID] + 1
@@ -79,7 +79,7 @@ func (e *exporter) planGroups(
 	dead := e.liveness.findDeadNodes(e.DeadNodeTimeout)
 	for _, group := range groups {
 		p.distanceRanks = e.rankRegionsByDistance(p.view, group)
-		p.isLive = func(id kv.NodeID) bool {
+		p.isLive = func(id clusterid.NodeID) bool {
 			if node := p.view.Nodes[id]; !slices.Contains(polled, node) {
 				polled = append(polled, node)
 				maps.Copy(p.reports, e.pollNodes(ctx, []*topology.Node{node}, &placementpb.ReportRequest{OmitsSizes: true}))
@@ -89,7 +89,7 @@ func (e *exporter) planGroups(
 			}
 			return group.IsExportedTo(id) && !dead[id]
 		}
-		var stuck []kv.NodeID
+		var stuck []clusterid.NodeID
 		if e.stuckPollCounts[group.ID] >= reseedPollCount {
 			stuck, e.stuckPollCounts[group.ID] = p.listStuckStandbys(group), 0
 		}
@@ -105,7 +105,7 @@ func (e *exporter) planGroups(
 // which may need the other records to advance.
 func (e *exporter) commitChanges(ctx context.Context, records []topology.Record) error {
 	var others, starting []topology.Record
-	var startingGroups []kv.GroupID
+	var startingGroups []clusterid.GroupID
 	for _, record := range records {
 		group := record.(*topology.Group)
 		if group.ExportState != topology.Exported || e.Registry.Get().Groups[group.ID].ExportState != topology.Unexported {
@@ -118,7 +118,7 @@ func (e *exporter) commitChanges(ctx context.Context, records []topology.Record)
 	return errors.Join(e.commitGroups(ctx, others), e.commitGroups(ctx, starting, startingGroups...))
 }
 
-func (e *exporter) commitGroups(ctx context.Context, records []topology.Record, dependencies ...kv.GroupID) error {
+func (e *exporter) commitGroups(ctx context.Context, records []topology.Record, dependencies ...clusterid.GroupID) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -136,18 +136,18 @@ func (e *exporter) commitGroups(ctx context.Context, records []topology.Record, 
 }
 
 // rankRegionsByDistance returns the round trip to each region, or nil if every other region gets two witnesses anyway.
-func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topology.Group) map[kv.RegionID]int {
+func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topology.Group) map[clusterid.RegionID]int {
 	if view.CountRegions()-1 <= witnessCount/2 {
 		return nil
 	}
-	ranks := map[kv.RegionID]int{}
+	ranks := map[clusterid.RegionID]int{}
 	for _, region := range view.ListRegions() {
 		nodes := view.ListRegionNodes(region)
 		percent := 100
 		if slices.ContainsFunc(nodes, func(node *topology.Node) bool { return group.IsExportedTo(node.ID) }) {
 			percent = witnessedRoundTripPercent
 		}
-		isElsewhere := func(id kv.NodeID) bool { return view.Nodes[id].Region != region }
+		isElsewhere := func(id clusterid.NodeID) bool { return view.Nodes[id].Region != region }
 		if len(slices.DeleteFunc(slices.Clone(group.Witnesses), isElsewhere)) > 1 {
 			percent = percent * witnessedRoundTripPercent / 100 // The same hysteresis applies to a second witness.
 		}
@@ -164,11 +164,11 @@ type ExportStatus struct {
 	// ToleratedLosses is how many regions, the group's home included, could be destroyed without losing its exported rows.
 	ToleratedLosses int
 	// UnreadyNodes are the witnesses that are not current, and the standbys from which no recovery could start.
-	UnreadyNodes []kv.NodeID
+	UnreadyNodes []clusterid.NodeID
 }
 
 // GetExportStatus returns isKnown = false unless this node leads group, and has polled for it.
-func (c *Controller) GetExportStatus(group kv.GroupID) (status ExportStatus, isKnown bool) {
+func (c *Controller) GetExportStatus(group clusterid.GroupID) (status ExportStatus, isKnown bool) {
 	if statuses := c.exportStatuses.Load(); statuses != nil && c.IsLeader(group) {
 		status, isKnown = (*statuses)[group]
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -13,12 +13,12 @@ import (
 
 // AddMovePartners returns groups, and the groups that take part in a move with them, in increasing order. Either
 // side of a move may have its rows. The result omits the targets of an interrupted recovery.
-func AddMovePartners(view *topology.Topology, groups []kv.GroupID) []kv.GroupID {
+func AddMovePartners(view *topology.Topology, groups []clusterid.GroupID) []clusterid.GroupID {
 	extended := slices.Clone(groups)
 	for _, partition := range view.Partitions {
 		for _, move := range partition.Moves {
 			if view.IsFenced(move.Source) {
-				extended = slices.DeleteFunc(extended, func(group kv.GroupID) bool { return group == move.Target })
+				extended = slices.DeleteFunc(extended, func(group clusterid.GroupID) bool { return group == move.Target })
 			} else if slices.Contains(groups, move.Source) || slices.Contains(groups, move.Target) {
 				extended = append(extended, move.Source, move.Target)
 			}
@@ -29,15 +29,15 @@ func AddMovePartners(view *topology.Topology, groups []kv.GroupID) []kv.GroupID 
 }
 
 // FenceGroups commits the result of PlanFences.
-func (c *Controller) FenceGroups(ctx context.Context, groups []kv.GroupID) error {
+func (c *Controller) FenceGroups(ctx context.Context, groups []clusterid.GroupID) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		return c.PlanFences(view, groups), nil
 	})
 }
 
 // PlanFences returns the records that fence groups and their partners in moves, which end.
-func (c *Controller) PlanFences(view *topology.Topology, groups []kv.GroupID) []topology.Record {
-	p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+func (c *Controller) PlanFences(view *topology.Topology, groups []clusterid.GroupID) []topology.Record {
+	p := newPlanner(view, clusterid.GlobalHome, c.Policy, nil)
 	for _, id := range slices.DeleteFunc(AddMovePartners(view, groups), view.IsFenced) {
 		p.addChange(&topology.GroupFence{Group: id, Version: 1})
 		p.addChange(view.Groups[id].Edit()) // It conflicts with the concurrent removal of a replica.
@@ -50,7 +50,7 @@ func (c *Controller) PlanFences(view *topology.Topology, groups []kv.GroupID) []
 // StoreRecoveryPoints stores point for each exported one of the fenced groups that has none in planned, the topology
 // from which point was chosen.
 func (c *Controller) StoreRecoveryPoints(
-	ctx context.Context, fenced []kv.GroupID, planned *topology.Topology, point topology.RecoveryPoint,
+	ctx context.Context, fenced []clusterid.GroupID, planned *topology.Topology, point topology.RecoveryPoint,
 ) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) (records []topology.Record, _ error) {
 		for _, point.Group = range fenced {
@@ -69,12 +69,12 @@ func (c *Controller) StoreRecoveryPoints(
 // CreateReplacements creates an empty group, on liveNodes, for each of the fenced groups. It records a move to that
 // group, which keeps placement from using or retiring it. The groups of an earlier call are retired.
 func (c *Controller) CreateReplacements(
-	ctx context.Context, fenced []kv.GroupID, liveNodes []kv.NodeID,
-) (moves map[kv.GroupID]topology.Move, err error) {
+	ctx context.Context, fenced []clusterid.GroupID, liveNodes []clusterid.NodeID,
+) (moves map[clusterid.GroupID]topology.Move, err error) {
 	err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
-		p.isLive = func(node kv.NodeID) bool { return slices.Contains(liveNodes, node) }
-		moves = map[kv.GroupID]topology.Move{}
+		p := newPlanner(view, clusterid.GlobalHome, c.Policy, nil)
+		p.isLive = func(node clusterid.NodeID) bool { return slices.Contains(liveNodes, node) }
+		moves = map[clusterid.GroupID]topology.Move{}
 		for _, id := range fenced {
 			if len(view.Groups[id].Voters) == 0 {
 				return nil, errConcurrentRecovery
@@ -96,7 +96,7 @@ func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
 		p.addChange(retireGroup(p.view.Groups[partition.Moves[index].Target]))
 	}
 	// Groups that shared a leader do so again, if its node has returned with an empty disk.
-	voters := slices.DeleteFunc(slices.Clone(fenced.Voters), func(node kv.NodeID) bool {
+	voters := slices.DeleteFunc(slices.Clone(fenced.Voters), func(node clusterid.NodeID) bool {
 		return !p.isLive(node) || p.view.Nodes[node].State != topology.Active
 	})
 	// Lost nodes are listed only if the quorum would otherwise be smaller than that of the fenced group.
@@ -113,14 +113,14 @@ func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
 // CommitReplacements gives each of entries, which name fenced groups, to that group's replacement, and retires the
 // fenced groups. moves is the result of CreateReplacements.
 func (c *Controller) CommitReplacements(
-	ctx context.Context, moves map[kv.GroupID]topology.Move, entries []topology.DirectoryEntry,
+	ctx context.Context, moves map[clusterid.GroupID]topology.Move, entries []topology.DirectoryEntry,
 ) error {
-	var targets []kv.GroupID
+	var targets []clusterid.GroupID
 	for _, move := range moves {
 		targets = append(targets, move.Target)
 	}
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		p := newPlanner(view, clusterid.GlobalHome, c.Policy, nil)
 		for id, move := range moves {
 			partition := p.editPartition(view.Groups[id].Partition)
 			if !slices.ContainsFunc(partition.Moves, move.Equal) {
@@ -139,9 +139,9 @@ func (c *Controller) CommitReplacements(
 }
 
 // ChooseGlobalVoters returns the voters of a global group that first leads, and that only liveNodes can join.
-func ChooseGlobalVoters(view *topology.Topology, first kv.NodeID, liveNodes []kv.NodeID) []kv.NodeID {
-	group := &topology.Group{ID: kv.GlobalGroup, Voters: []kv.NodeID{first}}
-	a := allocator{view: view, isLive: func(node kv.NodeID) bool { return slices.Contains(liveNodes, node) }}
+func ChooseGlobalVoters(view *topology.Topology, first clusterid.NodeID, liveNodes []clusterid.NodeID) []clusterid.NodeID {
+	group := &topology.Group{ID: clusterid.GlobalGroup, Voters: []clusterid.NodeID{first}}
+	a := allocator{view: view, isLive: func(node clusterid.NodeID) bool { return slices.Contains(liveNodes, node) }}
 	a.fillAllRegions(group)
 	return group.Voters
 }

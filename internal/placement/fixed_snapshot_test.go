@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
@@ -100,7 +101,7 @@ func TestPinnedSnapshotOutlastsARestartOfALeader(t *testing.T) {
 			"BEGIN; DECLARE c CURSOR FOR SELECT false FROM generate_series(1, 100000) UNION ALL "+isUnchanged)
 		time.Sleep(3 * time.Second)
 		const leaderQuery = "SELECT node_id FROM regionsql.replicas WHERE home_region = 'us-east' AND role = 'leader'"
-		leader := kv.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
+		leader := clusterid.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
 		servertest.Execute(t, connection, "UPDATE stock SET available = 0")
 		time.Sleep(10 * time.Second)
 		cluster.GetServer(leader).Drain(t.Context()) // It flushes the store, so the restart does not replay the update.
@@ -132,9 +133,9 @@ func TestPinnedSnapshotWaitsForAnUnreachableVoter(t *testing.T) {
 		servertest.Execute(t, connection, "UPDATE stock SET available = 0")
 		time.Sleep(10 * time.Second)
 		const leaderQuery = "SELECT node_id FROM regionsql.replicas WHERE home_region = 'us-east' AND role = 'leader'"
-		leader := kv.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
+		leader := clusterid.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
 		restarted, blocked := leader%3+1, (leader+1)%3+1
-		for _, node := range []kv.NodeID{restarted, leader} {
+		for _, node := range []clusterid.NodeID{restarted, leader} {
 			cluster.GetServer(node).Drain(t.Context())
 			cluster.Restart(node)
 			cluster.WaitUntilReady(node)
@@ -164,7 +165,7 @@ func TestOtherNodesReadAPinnedSnapshotAcrossAMove(t *testing.T) {
 			t.Fatal(err)
 		}
 		snapshot := exporter.ReadTimestamp()
-		countRows := func(node kv.NodeID, snapshot hlc.Timestamp) (rowCount int, err error) {
+		countRows := func(node clusterid.NodeID, snapshot hlc.Timestamp) (rowCount int, err error) {
 			txn := cluster.GetStore(node).NewSession().Begin(kv.TxnOptions{ReadOnly: true, Snapshot: snapshot})
 			defer txn.Rollback()
 			catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)

@@ -11,8 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/placement"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -30,13 +32,13 @@ type stallableCluster struct {
 	// connection is to node 2, in us-west.
 	connection *pgx.Conn
 	// stalledVoters are a majority of that further group.
-	stalledVoters []kv.NodeID
+	stalledVoters []clusterid.NodeID
 }
 
 func runStallableCluster(t *testing.T, export string, test func(*testing.T, stallableCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options := servertest.Options{NodesPerRegion: 1, Export: export, Configure: func(_ kv.NodeID, config *server.Config) {
+		options := servertest.Options{NodesPerRegion: 1, Export: export, Configure: func(_ clusterid.NodeID, config *server.Config) {
 			config.StandbyMemoryBytes = standbyMemoryBytes
 			config.TransactionMemoryBytes = 64 << 10 // 2,000 rows make a bulk transaction.
 		}}
@@ -45,7 +47,7 @@ func runStallableCluster(t *testing.T, export string, test func(*testing.T, stal
 		c.WaitUntilReady(c.AddNode("us-west"), c.AddNode("us-west"))
 		servertest.Execute(t, c.connection, westSchema+`CREATE TABLE east (id int PRIMARY KEY);
 			CREATE TABLE stalled (id int PRIMARY KEY) WITH (home_region = 'us-west')`)
-		c.stalledVoters = []kv.NodeID{c.AddNode("us-west"), c.AddNode("us-west"), c.AddNode("us-west")}[1:]
+		c.stalledVoters = []clusterid.NodeID{c.AddNode("us-west"), c.AddNode("us-west"), c.AddNode("us-west")}[1:]
 		servertest.Execute(t, c.connection, "SELECT regionsql.move_range('stalled', 1)")
 		waitForMoves(t, c.connection)
 		test(t, c)
@@ -60,25 +62,25 @@ func (c stallableCluster) stallFrontier() {
 
 // moveOrdersDuringAStall stalls the frontier before the move's first step. After a longer stall, the hand-over would
 // wait for the pins of the stalled replicas.
-func (c stallableCluster) moveOrdersDuringAStall() (target kv.GroupID) {
+func (c stallableCluster) moveOrdersDuringAStall() (target clusterid.GroupID) {
 	for _, id := range c.stalledVoters {
 		servertest.Execute(c.t, c.connection, "SELECT regionsql.drain_node($1, true)", id) // The target gets other voters.
 	}
 	defer c.Kill(c.stalledVoters...)
-	return kv.GroupID(servertest.QueryValue[int](c.t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
+	return clusterid.GroupID(servertest.QueryValue[int](c.t, c.connection, "SELECT regionsql.move_range('orders', 1)"))
 }
 
 // hasStoredText reports whether a row in node's store of group contains text.
-func hasStoredText(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, group kv.GroupID, text string) (isFound bool) {
+func hasStoredText(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, group clusterid.GroupID, text string) (isFound bool) {
 	store := cluster.GetServer(node).Placement().Host.Engine.Group(group)
-	testutil.RequireNoError(t, store.Scan(storage.AllKeys, false, func(_ []byte, row kv.Row, _ hlc.Timestamp) bool {
+	testutil.RequireNoError(t, store.Scan(storage.AllKeys, false, func(_ []byte, row kvrow.Row, _ hlc.Timestamp) bool {
 		isFound = bytes.Contains(row, []byte(text))
 		return !isFound
 	}))
 	return isFound
 }
 
-func waitForStoredText(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, group kv.GroupID, text string) {
+func waitForStoredText(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, group clusterid.GroupID, text string) {
 	t.Helper()
 	servertest.WaitUntil(t, 20*time.Second, func() error {
 		if !hasStoredText(t, cluster, node, group, text) {
@@ -88,7 +90,7 @@ func waitForStoredText(t *testing.T, cluster *servertest.Cluster, node kv.NodeID
 	})
 }
 
-func loadStoredState(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, group kv.GroupID) storage.State {
+func loadStoredState(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, group clusterid.GroupID) storage.State {
 	state, err := cluster.GetServer(node).Placement().Host.Engine.Group(group).LoadState()
 	testutil.RequireNoError(t, err)
 	return state
@@ -203,15 +205,15 @@ func checkGapInAllWitnesses(t *testing.T, nodesPerRegion int) {
 	cluster.Restart(west...)
 	cluster.WaitUntilReady(west...)
 	host := cluster.GetServer(1).Placement().Host
-	stalledFrontier := host.GetLoggedFrontier(kv.PrimaryRegion)
+	stalledFrontier := host.GetLoggedFrontier(clusterid.PrimaryRegion)
 	time.Sleep(2 * time.Second)
-	if host.GetLoggedFrontier(kv.PrimaryRegion) != stalledFrontier {
+	if host.GetLoggedFrontier(clusterid.PrimaryRegion) != stalledFrontier {
 		t.Fatal("the frontier has passed the gap without a new standby")
 	}
 	servertest.WaitUntil(t, 30*time.Second, func() error {
 		state := loadStoredState(t, cluster, standby, group.ID)
 		isListed := slices.Contains(host.GetTopology().Groups[group.ID].Standbys, standby)
-		if host.GetLoggedFrontier(kv.PrimaryRegion) > stalledFrontier {
+		if host.GetLoggedFrontier(clusterid.PrimaryRegion) > stalledFrontier {
 			return nil
 		}
 		if nodesPerRegion > 1 && (!isListed || state.FlushedThrough > stalledFrontier) {
@@ -236,7 +238,7 @@ func startWithPrimaryMajority(t *testing.T, regions []string, nodesPerRegion int
 }
 
 // trimLogs makes nodes drop the entries that they have applied.
-func trimLogs(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID) {
+func trimLogs(t *testing.T, cluster *servertest.Cluster, nodes []clusterid.NodeID) {
 	time.Sleep(5 * time.Second)
 	for _, id := range nodes {
 		testutil.RequireNoError(t, cluster.GetServer(id).Placement().Host.Engine.Flush())
@@ -257,7 +259,7 @@ func TestX1NewGroupGetsNoWriteOrMoveStepUntilItsAssignmentIsSettled(t *testing.T
 		}}
 		cluster := startCluster(t, options, placement.Policy{})
 		connection, controller := cluster.Connect(1), cluster.GetServer(1).Placement()
-		requireSettled := func(group kv.GroupID) {
+		requireSettled := func(group clusterid.GroupID) {
 			t.Helper()
 			assignedAt := controller.Host.GetExports().EmptyThrough[group]
 			for _, id := range cluster.ListNodes() {
@@ -266,12 +268,12 @@ func TestX1NewGroupGetsNoWriteOrMoveStepUntilItsAssignmentIsSettled(t *testing.T
 				}
 			}
 		}
-		partition := kv.Partition{Home: kv.PrimaryRegion, Class: 1}
-		testutil.RequireNoError(t, controller.EnsurePartitions(t.Context(), []kv.Partition{partition}))
+		partition := kvkey.Partition{Home: clusterid.PrimaryRegion, Class: 1}
+		testutil.RequireNoError(t, controller.EnsurePartitions(t.Context(), []kvkey.Partition{partition}))
 		requireSettled(controller.Registry.Get().Partitions[partition].Entries[0].Group)
 
 		servertest.Execute(t, connection, "CREATE TABLE east (id int PRIMARY KEY); INSERT INTO east VALUES (1)")
-		target := kv.GroupID(servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('east', 1)"))
+		target := clusterid.GroupID(servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('east', 1)"))
 		servertest.WaitUntil(t, 20*time.Second, func() error {
 			if controller.BuildReport().FindReplica(target).UnflushedBytes == 0 {
 				return fmt.Errorf("group %d has imported no row", target)

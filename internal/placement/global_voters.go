@@ -9,7 +9,7 @@ import (
 // toleratedMachineCount is the number of machines, anywhere, whose loss the global group should survive.
 const toleratedMachineCount = 3
 
-// voterCounts holds the number of global voters of kv.RegionID n at index n-1.
+// voterCounts holds the number of global voters of clusterid.RegionID n at index n-1.
 type voterCounts []int
 
 // planGlobalVoters gives no voter to a region without nodes, such as one that is being added or was dropped.

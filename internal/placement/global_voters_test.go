@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -26,13 +26,13 @@ func TestGlobalVotersSurviveThreeMachinesAndAMinorityOfRegions(t *testing.T) {
 		for i, count := range test.nodeCounts {
 			for range count {
 				nodes = append(nodes, &topology.Node{
-					ID: kv.NodeID(len(nodes) + 1), Region: kv.RegionID(i + 1), State: topology.Active,
+					ID: clusterid.NodeID(len(nodes) + 1), Region: clusterid.RegionID(i + 1), State: topology.Active,
 				})
 			}
 		}
 		view := BuildInitialTopology(make([]string, len(test.nodeCounts)), 3, nodes)
 		actual := make(voterCounts, len(test.nodeCounts))
-		for _, voter := range view.Groups[kv.GlobalGroup].Voters {
+		for _, voter := range view.Groups[clusterid.GlobalGroup].Voters {
 			actual[view.Nodes[voter].Region-1]++
 		}
 		if !slices.Equal(actual, test.expected) {
@@ -44,12 +44,12 @@ func TestGlobalVotersSurviveThreeMachinesAndAMinorityOfRegions(t *testing.T) {
 // Earlier releases gave the global group one voter in each region.
 func TestRepairAddsGlobalVotersToAnExistingCluster(t *testing.T) {
 	view := buildTopology(5, 3)
-	group := view.Groups[kv.GlobalGroup].Edit()
-	group.Voters = []kv.NodeID{1, 4, 7, 10, 13}
+	group := view.Groups[clusterid.GlobalGroup].Edit()
+	group.Voters = []clusterid.NodeID{1, 4, 7, 10, 13}
 	p := newConvergedPlanner(view.Merge(group), 0)
 	p.planRepairs(nil)
-	expected := []kv.NodeID{1, 2, 4, 7, 10, 13}
-	if voters := p.view.Groups[kv.GlobalGroup].Voters; !slices.Equal(voters, expected) {
+	expected := []clusterid.NodeID{1, 2, 4, 7, 10, 13}
+	if voters := p.view.Groups[clusterid.GlobalGroup].Voters; !slices.Equal(voters, expected) {
 		t.Errorf("after the primary region's repair the voters are %v, expected %v", voters, expected)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication"
 )
 
@@ -26,9 +26,9 @@ const (
 
 // nodeLoad is a node's load over one period of measurement. Rates are requests per second.
 type nodeLoad struct {
-	node        kv.NodeID
+	node        clusterid.NodeID
 	utilization float64
-	groupRates  map[kv.GroupID]float64
+	groupRates  map[clusterid.GroupID]float64
 	// ledRate, ledGroupCount and isBulkLoading cover the regional groups that the node leads.
 	ledRate       float64
 	ledGroupCount int
@@ -51,14 +51,14 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 		seconds := (after.Uptime - before.Uptime).Seconds()
 		load := &nodeLoad{
 			node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds,
-			groupRates: map[kv.GroupID]float64{},
+			groupRates: map[clusterid.GroupID]float64{},
 		}
 		for _, replica := range after.Replicas {
 			previous := before.FindReplica(replica.Group)
 			rate := max(0, float64(replica.RequestCount)-float64(previous.RequestCount)) / seconds
 			load.groupRates[replica.Group] = rate
 			load.diskBytes += replica.DiskBytes
-			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
+			if replica.Role == replication.RoleLeader && replica.Group != clusterid.GlobalGroup {
 				load.ledRate += rate
 				load.ledGroupCount++
 				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting ||

@@ -6,9 +6,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -17,7 +17,7 @@ import (
 // new one. A drain that was requested before startTime ends. supported is the range of the node's binary.
 func (c *Controller) AdmitNode(
 	ctx context.Context, started topology.Node, startTime hlc.Timestamp, supported clusterversion.Range,
-) (id kv.NodeID, err error) {
+) (id clusterid.NodeID, err error) {
 	// Concurrent admissions would all compete for the same next identifier.
 	select {
 	case c.admissionSlot <- struct{}{}:
@@ -62,25 +62,25 @@ func findMember(view *topology.Topology, started topology.Node) *topology.Node {
 			return node
 		}
 	}
-	return &topology.Node{ID: kv.NodeID(len(view.Nodes) + 1), Region: started.Region, State: topology.Active}
+	return &topology.Node{ID: clusterid.NodeID(len(view.Nodes) + 1), Region: started.Region, State: topology.Active}
 }
 
-func newUnknownNodeError(id kv.NodeID) error {
+func newUnknownNodeError(id clusterid.NodeID) error {
 	return pgerror.New(pgerrcode.UndefinedObject, "node %d does not exist", id)
 }
 
 // Every drain and decommission rewrites the record of stateGuardNode, so that two concurrent ones conflict. Records
 // are never deleted.
-const stateGuardNode kv.NodeID = 1
+const stateGuardNode clusterid.NodeID = 1
 
 // SetNodeState starts to drain or to decommission a node. It does nothing if the node is leaving.
-func (c *Controller) SetNodeState(ctx context.Context, id kv.NodeID, state topology.NodeState) error {
+func (c *Controller) SetNodeState(ctx context.Context, id clusterid.NodeID, state topology.NodeState) error {
 	return c.SetNodeStateIfAllowed(ctx, id, state, func() error { return nil })
 }
 
 // SetNodeStateIfAllowed is SetNodeState unless check fails. It repeats check if another node's state is set meanwhile.
 func (c *Controller) SetNodeStateIfAllowed(
-	ctx context.Context, id kv.NodeID, state topology.NodeState, check func() error,
+	ctx context.Context, id clusterid.NodeID, state topology.NodeState, check func() error,
 ) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		known := view.Nodes[id]

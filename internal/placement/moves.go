@@ -13,8 +13,9 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -25,13 +26,13 @@ const moveRetryDelay = 2 * time.Second
 
 // MoveRange starts to move the regional range that contains routingKey to another group of its
 // partition, and returns that group. It creates a group if no other has free space.
-func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target kv.GroupID, err error) {
-	ranges, err := c.ListRanges(ctx, routingKey[:kv.KeyspacePrefixLength])
+func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target clusterid.GroupID, err error) {
+	ranges, err := c.ListRanges(ctx, routingKey[:kvkey.KeyspacePrefixLength])
 	index := slices.IndexFunc(ranges, func(listed Range) bool { return listed.Span.Contains(routingKey) })
 	if err != nil || index < 0 {
 		return 0, cmp.Or(err, errors.New("no range contains the key"))
 	}
-	span, home := ranges[index].Span, kv.GetPartition(routingKey).Home
+	span, home := ranges[index].Span, kvkey.GetPartition(routingKey).Home
 	err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		p := newPlanner(view, home, c.Policy, c.pollNodes(ctx, view.ListRegionNodes(home), &placementpb.ReportRequest{}))
 		if len(p.reports) == 0 {
@@ -131,7 +132,7 @@ func (c *Controller) runMove(ctx context.Context, move topology.Move) error {
 // updateMove edits the partition of move, unless the move has finished.
 func (c *Controller) updateMove(ctx context.Context, move topology.Move, edit func(*topology.Partition)) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		partition := view.Partitions[kv.GetPartition(move.Span.Start)].Edit()
+		partition := view.Partitions[kvkey.GetPartition(move.Span.Start)].Edit()
 		if !slices.ContainsFunc(partition.Moves, move.Equal) {
 			return nil, nil
 		}

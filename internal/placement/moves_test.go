@@ -15,9 +15,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/placement"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -31,7 +33,7 @@ var twoRegions = []string{"us-east", "us-west"}
 func startCluster(t *testing.T, options servertest.Options, policy placement.Policy) *servertest.Cluster {
 	options.ClockSkew = 20 * time.Millisecond
 	configure := options.Configure
-	options.Configure = func(id kv.NodeID, config *server.Config) {
+	options.Configure = func(id clusterid.NodeID, config *server.Config) {
 		config.Placement = policy
 		if configure != nil {
 			configure(id, config)
@@ -85,14 +87,14 @@ func runMovesWithFaults(t *testing.T, seed uint64) {
 		key := random.IntN(servertest.AccountCount)
 		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT regionsql.move_range('accounts', 'us-east', $1::int) > 0", key)
 		time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
-		faultyNodes := []kv.NodeID{kv.NodeID(1 + random.IntN(3))}
+		faultyNodes := []clusterid.NodeID{clusterid.NodeID(1 + random.IntN(3))}
 		switch random.IntN(4) {
 		case 0:
 			cluster.Isolate(faultyNodes...)
 			time.Sleep(1500 * time.Millisecond)
 			cluster.Network.Heal()
 		case 1:
-			faultyNodes = []kv.NodeID{1, 2, 3, 5, 6}
+			faultyNodes = []clusterid.NodeID{1, 2, 3, 5, 6}
 			fallthrough
 		default:
 			cluster.Restart(faultyNodes...)
@@ -155,7 +157,7 @@ func TestS4LongReadersKeepTheirSnapshotsAcrossMovesAwayAndBack(t *testing.T) {
 		cluster, connection := prepareStock(t)
 		sums := map[*pgx.Conn]int{}
 		for round, id := range []int{2, 2, 3, 2} {
-			for node, begin := range map[kv.NodeID]string{2: "BEGIN", 3: "BEGIN READ ONLY", 4: "BEGIN READ ONLY"} {
+			for node, begin := range map[clusterid.NodeID]string{2: "BEGIN", 3: "BEGIN READ ONLY", 4: "BEGIN READ ONLY"} {
 				reader := cluster.Connect(node)
 				servertest.Execute(t, reader, begin+"; SELECT * FROM stock")
 				sums[reader] = 3 * (round + 1)
@@ -178,9 +180,9 @@ func TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership(t *testing.T) {
 		before := controller.Host.Clock.Now()
 		time.Sleep(100 * time.Millisecond)
 		moveStockRow(t, connection, 2)
-		during, entry := controller.Host.Clock.Now(), controller.Registry.Get().Partitions[kv.Partition{Home: 1, Class: 1}].Entries[1]
+		during, entry := controller.Host.Clock.Now(), controller.Registry.Get().Partitions[kvkey.Partition{Home: 1, Class: 1}].Entries[1]
 		moveStockRow(t, connection, 2)
-		key := slices.Insert(slices.Clone(entry.Span.Start), kv.KeyspacePrefixLength, 0, 0, 0, 1)
+		key := slices.Insert(slices.Clone(entry.Span.Start), kvkey.KeyspacePrefixLength, 0, 0, 0, 1)
 		for timestamp, isServed := range map[hlc.Timestamp]bool{before: false, during: true, controller.Host.Clock.Now(): false} {
 			// CallLeader repeats a request that gets NotOwner.
 			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -247,7 +249,7 @@ func TestMoveCompletesUnderContinuousWrites(t *testing.T) {
 		var writers sync.WaitGroup
 		source := servertest.QueryValue[int](t, connection, "SELECT group_id FROM regionsql.ranges WHERE start_key = '2'")
 		deadline := time.Now().Add(time.Second)
-		for i := range kv.NodeID(6) {
+		for i := range clusterid.NodeID(6) {
 			writer := cluster.Connect(1 + i%3)
 			writers.Go(func() {
 				for time.Sleep(time.Duration(i) * 170 * time.Microsecond); time.Now().Before(deadline); updateCount.Add(1) {
@@ -272,13 +274,13 @@ func TestImportOfEarlierAttemptIsDiscarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := prepareStock(t)
 		controller := cluster.GetServer(1).Placement()
-		partition := controller.Registry.Get().Partitions[kv.Partition{Home: 1, Class: 1}]
+		partition := controller.Registry.Get().Partitions[kvkey.Partition{Home: 1, Class: 1}]
 		source, target := partition.Entries[0].Group, partition.Entries[1].Group
 		time.Sleep(5 * time.Second) // Rows reach the store when they are flushed.
 		var secondRow protocol.Write
-		err := controller.Host.Engine.Group(source).Scan(storage.AllKeys, false, func(key []byte, row kv.Row, _ hlc.Timestamp) bool {
+		err := controller.Host.Engine.Group(source).Scan(storage.AllKeys, false, func(key []byte, row kvrow.Row, _ hlc.Timestamp) bool {
 			isFirst := secondRow.Key == nil
-			secondRow = protocol.Write{Key: bytes.Clone(key), Value: bytes.Clone(row), Changed: kv.AllColumns}
+			secondRow = protocol.Write{Key: bytes.Clone(key), Value: bytes.Clone(row), Changed: kvrow.AllColumns}
 			return isFirst
 		})
 		if err != nil {
@@ -326,7 +328,7 @@ func TestLargeMoveEndsBesideBulkWritesAndFailsNone(t *testing.T) {
 		servertest.Execute(t, connection, fmt.Sprintf(insert, 0, batchRowCount-1))
 		time.Sleep(10 * time.Second)
 		target := servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('documents', 1)")
-		registry, partition := cluster.GetServer(1).Placement().Registry, kv.Partition{Home: 1, Class: 1}
+		registry, partition := cluster.GetServer(1).Placement().Registry, kvkey.Partition{Home: 1, Class: 1}
 		if moves := registry.Get().Partitions[partition].Moves; len(moves) < 2 {
 			t.Fatalf("the move has %d pieces, expected several", len(moves))
 		}

@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -16,16 +17,16 @@ const collectMembersTimeout = 4 * time.Second
 
 // EnsurePartitions creates the first group of each regional partition that lacks one, and waits until those groups
 // accept writes.
-func (c *Controller) EnsurePartitions(ctx context.Context, partitions []kv.Partition) error {
+func (c *Controller) EnsurePartitions(ctx context.Context, partitions []kvkey.Partition) error {
 	err := c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		p := newPlanner(view, clusterid.GlobalHome, c.Policy, nil)
 		p.isLive = c.Host.Transport.IsReachable
 		p.addPartitions(partitions)
 		records := p.listRecords()
 		return records, c.fillInitialMembers(ctx, records)
 	})
 	for _, group := range c.Registry.Get().ListGroups() {
-		if err == nil && group.OwnsPartitionInitially && group.ID != kv.GlobalGroup &&
+		if err == nil && group.OwnsPartitionInitially && group.ID != clusterid.GlobalGroup &&
 			slices.Contains(partitions, group.Partition) {
 			err = c.waitForAssignment(ctx, group.ID)
 		}
@@ -34,10 +35,10 @@ func (c *Controller) EnsurePartitions(ctx context.Context, partitions []kv.Parti
 }
 
 // addPartitions adds the missing partitions and their first groups.
-func (p *planner) addPartitions(partitions []kv.Partition) {
+func (p *planner) addPartitions(partitions []kvkey.Partition) {
 	var groups []*topology.Group
 	for _, id := range partitions {
-		if id.Home == kv.GlobalHome || p.view.Partitions[id] != nil {
+		if id.Home == clusterid.GlobalHome || p.view.Partitions[id] != nil {
 			continue
 		}
 		group := p.addFirstGroup(id)
@@ -59,7 +60,7 @@ func (c *Controller) fillInitialMembers(ctx context.Context, records []topology.
 	var calls errgroup.Group
 	for _, record := range records {
 		group, isGroup := record.(*topology.Group)
-		if !isGroup || group.ID == kv.GlobalGroup || group.Version > 1 {
+		if !isGroup || group.ID == clusterid.GlobalGroup || group.Version > 1 {
 			continue
 		}
 		calls.Go(func() (err error) {

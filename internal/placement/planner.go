@@ -8,7 +8,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -17,11 +18,11 @@ import (
 type planner struct {
 	allocator
 	Policy
-	region kv.RegionID
+	region clusterid.RegionID
 	// overloadCounts holds each node's consecutive periods of overload. It outlives the planner.
-	overloadCounts map[kv.NodeID]int
+	overloadCounts map[clusterid.NodeID]int
 	// stalledGroups is the result of coordinator.findStalledGroups.
-	stalledGroups map[kv.GroupID]bool
+	stalledGroups map[clusterid.GroupID]bool
 	// isSpreading limits balancing to leadership transfers, since the load is about to change.
 	isSpreading bool
 	// ledRatePerPressure is the rate of led requests that would occupy a whole node.
@@ -38,18 +39,18 @@ type planner struct {
 type division struct {
 	request keysRequest
 	percent int
-	leader  kv.NodeID
+	leader  clusterid.NodeID
 	reason  string
 }
 
-func newPlanner(view *topology.Topology, region kv.RegionID, policy Policy, reports Reports) *planner {
+func newPlanner(view *topology.Topology, region clusterid.RegionID, policy Policy, reports Reports) *planner {
 	p := &planner{
-		Policy: policy, region: region, overloadCounts: map[kv.NodeID]int{}, changes: map[string]topology.Record{},
+		Policy: policy, region: region, overloadCounts: map[clusterid.NodeID]int{}, changes: map[string]topology.Record{},
 	}
 	// A read replica on a dead node of another region is replaced by that region's coordinator.
 	p.allocator = allocator{
 		view: view, reports: reports,
-		isLive: func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region },
+		isLive: func(id clusterid.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region },
 	}
 	return p
 }
@@ -65,7 +66,7 @@ func (p *planner) addReason(format string, arguments ...any) {
 func (p *planner) listRecords() []topology.Record { return slices.Collect(maps.Values(p.changes)) }
 
 // editPartition returns the next version of a partition, which is the same one throughout a plan.
-func (p *planner) editPartition(id kv.Partition) *topology.Partition {
+func (p *planner) editPartition(id kvkey.Partition) *topology.Partition {
 	if partition := p.view.Partitions[id]; !p.isChanged(partition) {
 		p.addChange(partition.Edit())
 	}
@@ -87,12 +88,12 @@ func (p *planner) listHomeGroups() []*topology.Group {
 func (p *planner) isConverged(group *topology.Group) bool {
 	listed := listRegionReplicas(p.view, group, p.region)
 	slices.Sort(listed)
-	return slices.ContainsFunc(listed, func(node kv.NodeID) bool {
+	return slices.ContainsFunc(listed, func(node clusterid.NodeID) bool {
 		if p.reports[node] == nil {
 			return false
 		}
 		replica := p.reports[node].FindReplica(group.ID)
-		actual := slices.DeleteFunc(slices.Clone(replica.Voters), func(voter kv.NodeID) bool {
+		actual := slices.DeleteFunc(slices.Clone(replica.Voters), func(voter clusterid.NodeID) bool {
 			return p.view.Nodes[voter] != nil && p.view.Nodes[voter].Region != p.region
 		})
 		return replica.Leader != 0 && slices.Equal(actual, listed)
@@ -111,7 +112,7 @@ func (p *planner) isStable(group *topology.Group) bool {
 
 // findOrAddTarget returns a group of source's partition that has free space for source's rows, or nil if
 // the disks have none. leader, unless 0, leads it.
-func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *topology.Group {
+func (p *planner) findOrAddTarget(source *topology.Group, leader clusterid.NodeID) *topology.Group {
 	sourceBytes := p.getGroupBytes(source)
 	for _, group := range p.listPartitionGroups(source.Partition) {
 		isCandidate := group != source && (leader == 0 || group.Voters[0] == leader) && p.isStable(group) &&
@@ -121,7 +122,7 @@ func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *top
 		}
 	}
 	unrestricted, restricted := p.allocator, p.allocator
-	restricted.isLive = func(node kv.NodeID) bool { return p.isLive(node) && p.hasDiskSpace(node, sourceBytes) }
+	restricted.isLive = func(node clusterid.NodeID) bool { return p.isLive(node) && p.hasDiskSpace(node, sourceBytes) }
 	voters := restricted.addGroup(source.Partition, leader).Voters
 	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) ||
 		!p.haveDiskSpace(voters, sourceBytes) {
@@ -131,7 +132,7 @@ func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *top
 }
 
 // addTarget creates an empty group, with its read replicas, standbys and witnesses.
-func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID, minVoterCount int) *topology.Group {
+func (p *planner) addTarget(partition kvkey.Partition, voters []clusterid.NodeID, minVoterCount int) *topology.Group {
 	group := p.addGroup(partition, voters...)
 	p.addUnavailableVoters(group, minVoterCount)
 	p.addNewGroup(group)
@@ -146,10 +147,10 @@ func (p *planner) addNewGroup(group *topology.Group) {
 }
 
 // findMoveSource returns the group that holds all of span, provided that it is in no move.
-func (p *planner) findMoveSource(span kv.Span) (*topology.Group, error) {
+func (p *planner) findMoveSource(span kvkey.Span) (*topology.Group, error) {
 	entry := p.view.FindEntry(span.Start)
 	if entry == nil || entry != p.view.FindEntryBefore(span.End) ||
-		p.view.Partitions[kv.GetPartition(span.Start)].IsMoving(entry.Group) {
+		p.view.Partitions[kvkey.GetPartition(span.Start)].IsMoving(entry.Group) {
 		return nil, pgerror.New(pgerrcode.ObjectInUse, "the group of the range is taking part in another move")
 	}
 	if p.view.IsFenced(entry.Group) {
@@ -159,7 +160,7 @@ func (p *planner) findMoveSource(span kv.Span) (*topology.Group, error) {
 }
 
 // addMove starts to move span, which has passed findMoveSource, to target.
-func (p *planner) addMove(span kv.Span, target *topology.Group, reason string) {
+func (p *planner) addMove(span kvkey.Span, target *topology.Group, reason string) {
 	source, partition := p.view.FindEntry(span.Start).Group, p.editPartition(target.Partition)
 	partition.Moves = append(partition.Moves, topology.Move{
 		ID: partition.Version, Span: span, Source: source, Target: target.ID,

@@ -5,25 +5,26 @@ import (
 	"slices"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
 
 // buildTopology returns a cluster whose nodes take the zones a, b and c in turn.
-func buildTopology(regionCount, nodesPerRegion int, partitions ...kv.Partition) *topology.Topology {
+func buildTopology(regionCount, nodesPerRegion int, partitions ...kvkey.Partition) *topology.Topology {
 	var regions []string
 	var nodes []*topology.Node
-	for region := range kv.RegionID(regionCount) {
+	for region := range clusterid.RegionID(regionCount) {
 		regions = append(regions, fmt.Sprint("region", region+1))
 		for i := range nodesPerRegion {
 			nodes = append(nodes, &topology.Node{
-				ID: kv.NodeID(len(nodes) + 1), Region: region + 1, Zone: string(rune('a' + i%3)), State: topology.Active,
+				ID: clusterid.NodeID(len(nodes) + 1), Region: region + 1, Zone: string(rune('a' + i%3)), State: topology.Active,
 			})
 		}
 	}
 	view := BuildInitialTopology(regions, 3, nodes)
-	p := newPlanner(view, kv.GlobalHome, Policy{}, nil)
+	p := newPlanner(view, clusterid.GlobalHome, Policy{}, nil)
 	p.addPartitions(partitions)
 	return p.view
 }
@@ -53,7 +54,7 @@ func newConvergedPlanner(view *topology.Topology, groupBytes uint64) *planner {
 func checkReplicaRules(t *testing.T, view *topology.Topology) {
 	t.Helper()
 	for _, group := range view.ListGroups() {
-		for region := range kv.RegionID(len(view.Regions)) {
+		for region := range clusterid.RegionID(len(view.Regions)) {
 			expected := getTargetCount(view, group, region+1)
 			if len(countZones(view, group, region+1)) != min(expected, 3) || len(listRegionReplicas(view, group, region+1)) != expected {
 				t.Fatalf("%+v does not have %d replicas in different zones of region %d", group, expected, region+1)
@@ -63,19 +64,19 @@ func checkReplicaRules(t *testing.T, view *topology.Topology) {
 }
 
 func TestGlobalGroupHasVoterInEachRegion(t *testing.T) {
-	for regionCount, expected := range map[int][]kv.NodeID{
+	for regionCount, expected := range map[int][]clusterid.NodeID{
 		1: {1, 2, 3}, 2: {1, 2, 3, 4, 5}, 3: {1, 2, 3, 4, 5, 7, 8}, 5: {1, 2, 4, 5, 7, 8, 10, 11, 13},
 	} {
-		if voters := buildTopology(regionCount, 3).Groups[kv.GlobalGroup].Voters; !slices.Equal(voters, expected) {
+		if voters := buildTopology(regionCount, 3).Groups[clusterid.GlobalGroup].Voters; !slices.Equal(voters, expected) {
 			t.Errorf("with %d regions the voters are %v, expected %v", regionCount, voters, expected)
 		}
 	}
 }
 
 func TestFirstGroupsShareLeaderWithoutReadReplicas(t *testing.T) {
-	var partitions []kv.Partition
-	for region := range kv.RegionID(5) {
-		partitions = append(partitions, kv.Partition{Home: region + 1}, kv.Partition{Home: region + 1, Class: 2})
+	var partitions []kvkey.Partition
+	for region := range clusterid.RegionID(5) {
+		partitions = append(partitions, kvkey.Partition{Home: region + 1}, kvkey.Partition{Home: region + 1, Class: 2})
 	}
 	view := buildTopology(5, 3, partitions...)
 	checkReplicaRules(t, view)
@@ -89,12 +90,12 @@ func TestFirstGroupsShareLeaderWithoutReadReplicas(t *testing.T) {
 }
 
 func TestRepairNeedsLeaderAndKeepsZones(t *testing.T) {
-	view := buildTopology(1, 9, kv.Partition{Home: 1})
+	view := buildTopology(1, 9, kvkey.Partition{Home: 1})
 	voters := view.Groups[2].Voters
-	for dead, isRepairExpected := range map[kv.NodeID]bool{voters[0]: false, voters[1]: true} {
+	for dead, isRepairExpected := range map[clusterid.NodeID]bool{voters[0]: false, voters[1]: true} {
 		p := newConvergedPlanner(view, 0)
 		delete(p.reports, dead)
-		p.planRepairs(map[kv.NodeID]bool{dead: true})
+		p.planRepairs(map[clusterid.NodeID]bool{dead: true})
 		checkReplicaRules(t, p.view)
 		if group := p.view.Groups[2]; group.HasReplica(dead) == isRepairExpected {
 			t.Errorf("after node %d of %v died the voters are %v", dead, voters, group.Voters)
@@ -103,9 +104,9 @@ func TestRepairNeedsLeaderAndKeepsZones(t *testing.T) {
 }
 
 func TestRepairRestoresZoneDiversity(t *testing.T) {
-	view := buildTopology(1, 6, kv.Partition{Home: 1})
+	view := buildTopology(1, 6, kvkey.Partition{Home: 1})
 	group := view.Groups[2].Edit()
-	group.Voters = []kv.NodeID{1, 4, 2}
+	group.Voters = []clusterid.NodeID{1, 4, 2}
 	p := newConvergedPlanner(view.Merge(group), 0)
 	p.planRepairs(nil)
 	checkReplicaRules(t, p.view)
@@ -113,12 +114,12 @@ func TestRepairRestoresZoneDiversity(t *testing.T) {
 
 // balanceUntilStable applies plans to a model in which a node's utilization is the sum of the rates
 // of the groups that it leads. It returns the number of rounds that changed something.
-func balanceUntilStable(t *testing.T, view *topology.Topology, rates map[kv.GroupID]float64, groupBytes uint64) (regionLoad, int) {
+func balanceUntilStable(t *testing.T, view *topology.Topology, rates map[clusterid.GroupID]float64, groupBytes uint64) (regionLoad, int) {
 	for round := range 100 {
 		p := newConvergedPlanner(view, groupBytes)
 		var loads regionLoad
 		for _, node := range view.ListRegionNodes(1) {
-			load := &nodeLoad{node: node.ID, groupRates: map[kv.GroupID]float64{}}
+			load := &nodeLoad{node: node.ID, groupRates: map[clusterid.GroupID]float64{}}
 			for _, replica := range p.reports[node.ID].Replicas {
 				if load.diskBytes += replica.DiskBytes; replica.Leader == node.ID {
 					load.groupRates[replica.Group], load.ledRate = rates[replica.Group], load.ledRate+rates[replica.Group]
@@ -144,8 +145,8 @@ func balanceUntilStable(t *testing.T, view *topology.Topology, rates map[kv.Grou
 }
 
 func TestLoadSpreadsOverSixtyNodesInFewRounds(t *testing.T) {
-	view := buildTopology(2, 60, kv.Partition{Home: 1}, kv.Partition{Home: 1, Class: 2})
-	loads, roundCount := balanceUntilStable(t, view, map[kv.GroupID]float64{2: 20, 3: 10}, 0)
+	view := buildTopology(2, 60, kvkey.Partition{Home: 1}, kvkey.Partition{Home: 1, Class: 2})
+	loads, roundCount := balanceUntilStable(t, view, map[clusterid.GroupID]float64{2: 20, 3: 10}, 0)
 	for _, load := range loads {
 		if load.utilization > busyUtilization+minPressureGap || len(load.groupRates) > 3 || roundCount > 12 {
 			t.Fatalf("after %d rounds node %d has utilization %.2f and leads %d groups", roundCount, load.node, load.utilization, len(load.groupRates))
@@ -155,9 +156,9 @@ func TestLoadSpreadsOverSixtyNodesInFewRounds(t *testing.T) {
 
 func TestDataSpreadsToEmptyNodes(t *testing.T) {
 	const groupBytes = 4 << 30
-	var partitions []kv.Partition
+	var partitions []kvkey.Partition
 	for class := range uint8(8) {
-		partitions = append(partitions, kv.Partition{Home: 1, Class: class})
+		partitions = append(partitions, kvkey.Partition{Home: 1, Class: class})
 	}
 	loads, _ := balanceUntilStable(t, buildTopology(1, 9, partitions...), nil, groupBytes)
 	if emptiest, fullest := loads[0], loads[len(loads)-1]; fullest.diskBytes-emptiest.diskBytes > 2*groupBytes {
@@ -166,7 +167,7 @@ func TestDataSpreadsToEmptyNodes(t *testing.T) {
 }
 
 func TestSingleHotKeyDoesNotDivideGroup(t *testing.T) {
-	view := buildTopology(1, 3, kv.Partition{Home: 1})
+	view := buildTopology(1, 3, kvkey.Partition{Home: 1})
 	makeKeys := func(weights ...int64) (keys []weightedKey) {
 		for i, weight := range weights {
 			keys = append(keys, weightedKey{[]byte{1, 0, 0, 0, 0, 16, byte(i)}, weight})
@@ -176,14 +177,14 @@ func TestSingleHotKeyDoesNotDivideGroup(t *testing.T) {
 	if span := chooseSuffix(view, 50, makeKeys(2, 95, 3)); span.Start != nil {
 		t.Errorf("a hot key led to a move from %v", span.Start)
 	}
-	if span := chooseSuffix(view, 50, makeKeys(30, 25, 25, 20)); span.Start[kv.KeyspacePrefixLength] != 2 {
+	if span := chooseSuffix(view, 50, makeKeys(30, 25, 25, 20)); span.Start[kvkey.KeyspacePrefixLength] != 2 {
 		t.Errorf("even load led to a move from %v, expected key 2", span.Start)
 	}
 }
 
 func TestLargeGroupIsDividedOnlyWithSpareNode(t *testing.T) {
 	for nodeCount, expected := range map[int]int{1: 0, 3: 0, 4: 1} {
-		p := newConvergedPlanner(buildTopology(1, nodeCount, kv.Partition{Home: 1}), 20<<30)
+		p := newConvergedPlanner(buildTopology(1, nodeCount, kvkey.Partition{Home: 1}), 20<<30)
 		var loads regionLoad
 		for node := range p.reports {
 			loads = append(loads, &nodeLoad{node: node})
@@ -195,14 +196,14 @@ func TestLargeGroupIsDividedOnlyWithSpareNode(t *testing.T) {
 }
 
 func TestBusyNodeShedsOtherGroupDuringMove(t *testing.T) {
-	p := newConvergedPlanner(buildTopology(1, 3, kv.Partition{Home: 1}, kv.Partition{Home: 1, Class: 2}), 0)
+	p := newConvergedPlanner(buildTopology(1, 3, kvkey.Partition{Home: 1}, kvkey.Partition{Home: 1, Class: 2}), 0)
 	source := p.view.Groups[2]
 	busy := source.Voters[0]
 	p.addMove(source.Partition.RoutingSpan(), p.findOrAddTarget(source, source.Voters[1]), "test")
 
 	p = newConvergedPlanner(p.view, 0)
 	p.planBalancing(regionLoad{
-		{node: busy, utilization: 1, ledRate: 3, groupRates: map[kv.GroupID]float64{2: 2, 3: 1}},
+		{node: busy, utilization: 1, ledRate: 3, groupRates: map[clusterid.GroupID]float64{2: 2, 3: 1}},
 		{node: source.Voters[1]}, {node: source.Voters[2], utilization: 0.2},
 	}, false)
 	if leader := p.view.Groups[3].Voters[0]; leader != source.Voters[2] {
@@ -212,7 +213,7 @@ func TestBusyNodeShedsOtherGroupDuringMove(t *testing.T) {
 
 func TestConcentratedLeadershipSpreadsBeforeProcessorsAreBusy(t *testing.T) {
 	for nodeCount, isChangeExpected := range map[int]bool{3: false, 12: true} {
-		_, roundCount := balanceUntilStable(t, buildTopology(1, nodeCount, kv.Partition{Home: 1}), map[kv.GroupID]float64{2: 0.5}, 0)
+		_, roundCount := balanceUntilStable(t, buildTopology(1, nodeCount, kvkey.Partition{Home: 1}), map[clusterid.GroupID]float64{2: 0.5}, 0)
 		if (roundCount > 0) != isChangeExpected {
 			t.Errorf("one leader at 50%% among %d nodes led to %d rounds of changes", nodeCount, roundCount)
 		}
@@ -221,28 +222,28 @@ func TestConcentratedLeadershipSpreadsBeforeProcessorsAreBusy(t *testing.T) {
 
 // Each of six nodes leads one group, and one of them twice the requests of the others.
 func TestSaturatedRegionIgnoresBriefImbalance(t *testing.T) {
-	p := newConvergedPlanner(buildTopology(1, 6, kv.Partition{Home: 1}), 0)
+	p := newConvergedPlanner(buildTopology(1, 6, kvkey.Partition{Home: 1}), 0)
 	for _, node := range p.view.ListNodes() {
 		if first := p.view.Groups[2]; first.Voters[0] != node.ID {
 			p.findOrAddTarget(first, node.ID)
 		}
 	}
-	view, overloadCounts := p.view, map[kv.NodeID]int{}
-	isChangedByHotNode := func(hot kv.NodeID) bool {
+	view, overloadCounts := p.view, map[clusterid.NodeID]int{}
+	isChangedByHotNode := func(hot clusterid.NodeID) bool {
 		var loads regionLoad
 		for _, group := range view.ListGroups()[1:] {
 			load := &nodeLoad{node: group.Voters[0], utilization: 0.75, ledRate: 1000}
 			if load.node == hot {
 				load.utilization, load.ledRate = 1, 2000
 			}
-			load.groupRates, loads = map[kv.GroupID]float64{group.ID: load.ledRate}, append(loads, load)
+			load.groupRates, loads = map[clusterid.GroupID]float64{group.ID: load.ledRate}, append(loads, load)
 		}
 		p := newConvergedPlanner(view, 0)
 		p.overloadCounts = overloadCounts
 		p.planBalancing(loads, false)
 		return len(p.changes)+len(p.divisions) > 0
 	}
-	for period := range kv.NodeID(60) {
+	for period := range clusterid.NodeID(60) {
 		if isChangedByHotNode(2 + period/6%5) {
 			t.Fatalf("a hot spot that moves every 6 periods led to a change in period %d", period)
 		}
@@ -256,21 +257,21 @@ func TestSaturatedRegionIgnoresBriefImbalance(t *testing.T) {
 
 func TestPlacementRespectsFreeDiskSpace(t *testing.T) {
 	const groupBytes = 10 << 30
-	view := buildTopology(1, 9, kv.Partition{Home: 1})
+	view := buildTopology(1, 9, kvkey.Partition{Home: 1})
 	group := view.Groups[2].Edit()
-	group.Voters = []kv.NodeID{4, 5, 6} // Nodes 2 and 8 share the zone of node 5.
+	group.Voters = []clusterid.NodeID{4, 5, 6} // Nodes 2 and 8 share the zone of node 5.
 	view = view.Merge(group)
-	startPlanner := func(freeBytes uint64, nodes ...kv.NodeID) *planner {
+	startPlanner := func(freeBytes uint64, nodes ...clusterid.NodeID) *planner {
 		p := newConvergedPlanner(view, groupBytes)
 		for _, node := range nodes {
 			p.reports[node].FreeBytes, p.reports[node].TotalBytes = freeBytes, 100<<30
 		}
 		return p
 	}
-	for small, expected := range map[kv.NodeID]kv.NodeID{2: 8, 8: 2} {
+	for small, expected := range map[clusterid.NodeID]clusterid.NodeID{2: 8, 8: 2} {
 		p := startPlanner(groupBytes, small)
 		delete(p.reports, 5)
-		if p.planRepairs(map[kv.NodeID]bool{5: true}); !p.view.Groups[2].HasReplica(expected) {
+		if p.planRepairs(map[clusterid.NodeID]bool{5: true}); !p.view.Groups[2].HasReplica(expected) {
 			t.Errorf("without free space on node %d a repair chose the voters %v", small, p.view.Groups[2].Voters)
 		}
 	}
@@ -280,7 +281,7 @@ func TestPlacementRespectsFreeDiskSpace(t *testing.T) {
 
 	p := startPlanner(1<<30, 2, 5)
 	loads := regionLoad{{node: 2}, {node: 5, diskBytes: groupBytes}, {node: 8}}
-	if p.planBalancing(loads, false); !slices.Equal(p.view.Groups[2].Voters, []kv.NodeID{4, 6, 8}) {
+	if p.planBalancing(loads, false); !slices.Equal(p.view.Groups[2].Voters, []clusterid.NodeID{4, 6, 8}) {
 		t.Errorf("with the disks of nodes 2 and 5 nearly full the voters are %v", p.view.Groups[2].Voters)
 	}
 }

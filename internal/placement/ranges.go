@@ -7,8 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
@@ -18,13 +21,13 @@ import (
 const (
 	boundaryIndex = math.MaxUint32
 	// keepUntilColumn holds the timestamp before which the boundary is not merged away.
-	keepUntilColumn kv.ColumnID = 1
+	keepUntilColumn kvrow.ColumnID = 1
 )
 
 // Range is a span of routing keys within one keyspace and one group.
 type Range struct {
-	Span  kv.Span
-	Group kv.GroupID
+	Span  kvkey.Span
+	Group clusterid.GroupID
 	// hasBoundary is set if a row marks the start of the range; keepUntil is then that row's.
 	hasBoundary bool
 	keepUntil   hlc.Timestamp
@@ -34,8 +37,8 @@ type Range struct {
 func (r Range) IsManual() bool { return r.keepUntil == hlc.MaxTimestamp }
 
 func makeBoundaryKey(routingKey []byte) []byte {
-	key := binary.BigEndian.AppendUint32(bytes.Clone(routingKey[:kv.KeyspacePrefixLength]), boundaryIndex)
-	return append(key, routingKey[kv.KeyspacePrefixLength:]...)
+	key := binary.BigEndian.AppendUint32(bytes.Clone(routingKey[:kvkey.KeyspacePrefixLength]), boundaryIndex)
+	return append(key, routingKey[kvkey.KeyspacePrefixLength:]...)
 }
 
 // SplitRange starts a range at routingKey that is never merged with the one before it.
@@ -45,7 +48,7 @@ func (c *Controller) SplitRange(ctx context.Context, routingKey []byte) error {
 
 func (c *Controller) addBoundaries(ctx context.Context, routingKeys [][]byte, keepUntil hlc.Timestamp) error {
 	return c.updateBoundaries(ctx, routingKeys, keepUntil, func(txn kv.Txn, key []byte) error {
-		return txn.Put(key, kv.NewRow(nil).AppendInt(keepUntilColumn, int64(keepUntil)), kv.AllColumns)
+		return txn.Put(key, kvrow.NewRow(nil).AppendInt(keepUntilColumn, int64(keepUntil)), kvrow.AllColumns)
 	})
 }
 
@@ -60,7 +63,7 @@ func (c *Controller) updateBoundaries(
 	if len(routingKeys) == 0 {
 		return nil
 	}
-	keys, rows := make([][]byte, len(routingKeys)), make([]kv.Row, len(routingKeys))
+	keys, rows := make([][]byte, len(routingKeys)), make([]kvrow.Row, len(routingKeys))
 	for i, routingKey := range routingKeys {
 		keys[i] = makeBoundaryKey(routingKey)
 	}
@@ -75,7 +78,7 @@ func (c *Controller) updateBoundaries(
 	})
 }
 
-func decodeKeepUntil(row kv.Row) hlc.Timestamp {
+func decodeKeepUntil(row kvrow.Row) hlc.Timestamp {
 	keepUntil, _ := row.GetInt(keepUntilColumn)
 	return hlc.Timestamp(keepUntil)
 }
@@ -85,31 +88,31 @@ func (c *Controller) ListRanges(ctx context.Context, prefix []byte) ([]Range, er
 	var boundaries []kv.Pair
 	err := kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
 		boundaries = nil
-		for scans := []kv.Scan{{Span: kv.PrefixSpan(makeBoundaryKey(prefix))}}; !scans[0].Done && err == nil; {
-			err = txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns})
+		for scans := []kv.Scan{{Span: kvkey.PrefixSpan(makeBoundaryKey(prefix))}}; !scans[0].Done && err == nil; {
+			err = txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns})
 			boundaries = append(boundaries, scans[0].Pairs...)
 		}
 		return err
 	})
-	return divideSpan(c.Registry.Get(), kv.PrefixSpan(prefix), boundaries), err
+	return divideSpan(c.Registry.Get(), kvkey.PrefixSpan(prefix), boundaries), err
 }
 
 // divideSpan returns the ranges of span, which lies in one keyspace and contains the sorted boundaries.
-func divideSpan(view *topology.Topology, span kv.Span, boundaries []kv.Pair) (ranges []Range) {
+func divideSpan(view *topology.Topology, span kvkey.Span, boundaries []kv.Pair) (ranges []Range) {
 	for start := span.Start; bytes.Compare(start, span.End) < 0; start = ranges[len(ranges)-1].Span.End {
 		entry := view.FindEntry(start)
-		if kv.GetPartition(start).Home == kv.GlobalHome {
-			entry = &topology.DirectoryEntry{Span: span, Group: kv.GlobalGroup}
+		if kvkey.GetPartition(start).Home == clusterid.GlobalHome {
+			entry = &topology.DirectoryEntry{Span: span, Group: clusterid.GlobalGroup}
 		} else if entry == nil {
 			return nil
 		}
-		next := Range{Span: kv.Span{Start: start}, Group: entry.Group}
-		if len(boundaries) > 0 && bytes.Equal(kv.AppendRoutingKey(nil, boundaries[0].Key), start) {
+		next := Range{Span: kvkey.Span{Start: start}, Group: entry.Group}
+		if len(boundaries) > 0 && bytes.Equal(kvkey.AppendRoutingKey(nil, boundaries[0].Key), start) {
 			next.hasBoundary, next.keepUntil, boundaries = true, decodeKeepUntil(boundaries[0].Row), boundaries[1:]
 		}
 		ends := [][]byte{span.End, entry.Span.End}
 		if len(boundaries) > 0 {
-			ends = append(ends, kv.AppendRoutingKey(nil, boundaries[0].Key))
+			ends = append(ends, kvkey.AppendRoutingKey(nil, boundaries[0].Key))
 		}
 		next.Span.End = slices.MinFunc(ends, bytes.Compare)
 		ranges = append(ranges, next)

@@ -8,7 +8,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
 )
@@ -26,22 +26,22 @@ func (c *Controller) AddRegion(ctx context.Context, name string) error {
 			return nil, pgerror.New(pgerrcode.ProgramLimitExceeded,
 				"a cluster can have %d regions, dropped ones included", topology.MaxRegionCount)
 		}
-		return []topology.Record{&topology.Region{ID: kv.RegionID(len(view.Regions) + 1), Version: 1, Name: name}}, nil
+		return []topology.Record{&topology.Region{ID: clusterid.RegionID(len(view.Regions) + 1), Version: 1, Name: name}}, nil
 	})
 }
 
 // CountRequiredNodes returns the number of nodes from which a new region accepts rows.
 func CountRequiredNodes(view *topology.Topology) int {
-	return min(view.VoterCount, len(view.ListRegionNodes(kv.PrimaryRegion)))
+	return min(view.VoterCount, len(view.ListRegionNodes(clusterid.PrimaryRegion)))
 }
 
 // IsRegionServing reports whether a majority of region's required nodes has copied the global tables, and every group
 // that is homed there has a leader.
-func (c *Controller) IsRegionServing(ctx context.Context, region kv.RegionID) bool {
+func (c *Controller) IsRegionServing(ctx context.Context, region clusterid.RegionID) bool {
 	view, currentCount := c.Registry.Get(), 0
 	reports := c.pollNodes(ctx, view.ListRegionNodes(region), &placementpb.ReportRequest{})
 	for _, report := range reports {
-		if report.FindReplica(kv.GlobalGroup).isCurrent() {
+		if report.FindReplica(clusterid.GlobalGroup).isCurrent() {
 			currentCount++
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Controller) IsRegionServing(ctx context.Context, region kv.RegionID) bo
 
 // DropRegion retires the groups of region, which the schema no longer uses, and decommissions its nodes.
 // It is idempotent. wasNeverOpened says that no transaction has used those groups, so they need no leaders.
-func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeverOpened bool) error {
+func (c *Controller) DropRegion(ctx context.Context, region clusterid.RegionID, wasNeverOpened bool) error {
 	vacate := func(state topology.NodeState) error {
 		reports := c.CollectReports(ctx)
 		return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
@@ -78,7 +78,7 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeve
 	return vacate(topology.Decommissioned)
 }
 
-func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.RegionID) bool {
+func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region clusterid.RegionID) bool {
 	view := c.Registry.Get()
 	reports := c.pollNodes(ctx, view.ListRegionNodes(region), &placementpb.ReportRequest{CountsOutcomes: true})
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
@@ -88,7 +88,7 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 }
 
 // mayHaveLastCopy reports whether region has a read replica of a group without a leader (S20).
-func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
+func (c *Controller) mayHaveLastCopy(ctx context.Context, region clusterid.RegionID) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		return !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0 &&
@@ -96,15 +96,15 @@ func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bo
 	})
 }
 
-func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID) bool {
+func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region clusterid.RegionID) bool {
 	reports := c.CollectReports(ctx)
-	leader := reports.FindLeader(kv.GlobalGroup)
-	isInRegion := func(voter kv.NodeID) bool { return c.Registry.Get().Nodes[voter].Region == region }
-	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(kv.GlobalGroup).Voters, isInRegion)
+	leader := reports.FindLeader(clusterid.GlobalGroup)
+	isInRegion := func(voter clusterid.NodeID) bool { return c.Registry.Get().Nodes[voter].Region == region }
+	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(clusterid.GlobalGroup).Voters, isInRegion)
 }
 
 // hasExportedData reports whether a node of region is a standby or a witness, or retains a log that a recovery may need.
-func (c *Controller) hasExportedData(ctx context.Context, region kv.RegionID) bool {
+func (c *Controller) hasExportedData(ctx context.Context, region clusterid.RegionID) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	nodes := view.ListRegionNodes(region)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
@@ -116,8 +116,8 @@ func (c *Controller) hasExportedData(ctx context.Context, region kv.RegionID) bo
 
 // isRetainedLogNeeded reports whether node, which is no witness of group any more, has a log that too few of the
 // witnesses contain. The node deletes that log only seconds later, once the standbys' checkpoints have passed it.
-func (r Reports) isRetainedLogNeeded(view *topology.Topology, group *topology.Group, node kv.NodeID) bool {
-	retained, regions := r[node].FindWitness(group.ID), map[kv.RegionID]bool{}
+func (r Reports) isRetainedLogNeeded(view *topology.Topology, group *topology.Group, node clusterid.NodeID) bool {
+	retained, regions := r[node].FindWitness(group.ID), map[clusterid.RegionID]bool{}
 	for _, witness := range group.Witnesses {
 		log := r[witness].FindWitness(group.ID)
 		if retained.IsContiguous && log.IsContiguous && log.FirstIndex <= retained.FirstIndex && log.Closed >= retained.Closed {
@@ -131,7 +131,7 @@ func (r Reports) isRetainedLogNeeded(view *topology.Topology, group *topology.Gr
 // planRegionRemoval returns the records that leave region without voters and read replicas, and its nodes in state.
 // Nodes with reports replace its global voters in the same change, so that Raft promotes them before it removes any.
 func planRegionRemoval(
-	view *topology.Topology, region kv.RegionID, state topology.NodeState, reports Reports,
+	view *topology.Topology, region clusterid.RegionID, state topology.NodeState, reports Reports,
 ) []topology.Record {
 	dropped := view.EditRegion(region)
 	dropped.IsDropped = true
@@ -146,7 +146,7 @@ func planRegionRemoval(
 			records = append(records, &topology.Partition{ID: id, Version: partition.Version + 1})
 		}
 	}
-	isInRegion := func(node kv.NodeID) bool { return view.Nodes[node].Region == region }
+	isInRegion := func(node clusterid.NodeID) bool { return view.Nodes[node].Region == region }
 	for _, group := range view.ListGroups() {
 		if group.Partition.Home == region {
 			records = append(records, retireGroup(group))
@@ -154,8 +154,8 @@ func planRegionRemoval(
 			edited := group.Edit()
 			replicas := getReplicaList(edited, region)
 			*replicas = slices.DeleteFunc(*replicas, isInRegion)
-			if group.ID == kv.GlobalGroup {
-				hasAnswered := func(node kv.NodeID) bool { return reports[node] != nil }
+			if group.ID == clusterid.GlobalGroup {
+				hasAnswered := func(node clusterid.NodeID) bool { return reports[node] != nil }
 				a := allocator{view: view.Merge(records...), isLive: hasAnswered, reports: reports}
 				a.fillAllRegions(edited)
 				// A drained node votes, so it is the last resort.

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
@@ -64,7 +66,7 @@ func (r *Registry) update(derive func(*topology.Topology) *topology.Topology) {
 // updateTopology commits the records that plan derives from the current view, and plans again
 // after a conflict. plan returns no records if nothing is left to change.
 func (c *Controller) updateTopology(
-	ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error), dependencies ...kv.GroupID,
+	ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error), dependencies ...clusterid.GroupID,
 ) error {
 	for range maxUpdateAttempts {
 		records, err := plan(c.Registry.Get())
@@ -83,8 +85,8 @@ func (c *Controller) updateTopology(
 
 // commitRecords atomically stores records, unless a stored version is at least as high as its new one. The commit
 // waits for the export of what the groups in dependencies have logged so far (X2), unless they are excluded (X6).
-func (c *Controller) commitRecords(ctx context.Context, records []topology.Record, dependencies ...kv.GroupID) error {
-	keys, rows := make([][]byte, len(records)), make([]kv.Row, len(records))
+func (c *Controller) commitRecords(ctx context.Context, records []topology.Record, dependencies ...clusterid.GroupID) error {
+	keys, rows := make([][]byte, len(records)), make([]kvrow.Row, len(records))
 	for i, record := range records {
 		keys[i] = record.GetKey()
 	}
@@ -94,14 +96,14 @@ func (c *Controller) commitRecords(ctx context.Context, records []topology.Recor
 				txn.RequireExport(group.Partition.Home, 0)
 			}
 		}
-		if err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows); err != nil {
+		if err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kvrow.AllColumns}, rows); err != nil {
 			return err
 		}
 		for i, record := range records {
 			if err := c.checkSupersedes(record, rows[i]); err != nil {
 				return err
 			}
-			if err := txn.Put(keys[i], topology.EncodeRow(record), kv.AllColumns); err != nil {
+			if err := txn.Put(keys[i], topology.EncodeRow(record), kvrow.AllColumns); err != nil {
 				return err
 			}
 		}
@@ -113,7 +115,7 @@ func (c *Controller) commitRecords(ctx context.Context, records []topology.Recor
 	return err
 }
 
-func (c *Controller) checkSupersedes(record topology.Record, row kv.Row) error {
+func (c *Controller) checkSupersedes(record topology.Record, row kvrow.Row) error {
 	if row == nil {
 		return nil
 	}

@@ -3,13 +3,13 @@ package placement
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
 // planRepairs restores the number and the zone diversity of the region's replicas, and completes
 // decommissions.
-func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
+func (p *planner) planRepairs(dead map[clusterid.NodeID]bool) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
 		if node.State == topology.Decommissioning && p.isUnreferenced(node.ID) && !p.hasForeignData(node.ID) {
 			edited := node.Edit()
@@ -28,14 +28,14 @@ func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 }
 
 // isUnreferenced reports whether no group depends on node any more.
-func (p *planner) isUnreferenced(node kv.NodeID) bool {
+func (p *planner) isUnreferenced(node clusterid.NodeID) bool {
 	return !slices.ContainsFunc(p.view.ListGroups(), func(group *topology.Group) bool {
 		return group.HasReplica(node) || group.IsExportedTo(node) || hasVotersIn(group, p.region) && !p.isConverged(group)
 	})
 }
 
 // planRetirements retires the region's empty groups, and returns them.
-func (p *planner) planRetirements() (retired []kv.GroupID) {
+func (p *planner) planRetirements() (retired []clusterid.GroupID) {
 	for _, group := range p.listHomeGroups() {
 		ownsRanges := slices.ContainsFunc(p.view.Partitions[group.Partition].Entries,
 			func(entry topology.DirectoryEntry) bool { return entry.Group == group.ID })
@@ -59,7 +59,7 @@ func retireGroup(group *topology.Group) *topology.Group {
 }
 
 // repairGroup changes at most one of group's existing replicas in the region.
-func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
+func (p *planner) repairGroup(group *topology.Group, dead map[clusterid.NodeID]bool) {
 	replicas := listRegionReplicas(p.view, group, p.region)
 	edited := group.Edit()
 	isChanged := p.fillRegion(edited, p.region)
@@ -68,27 +68,27 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 		p.addReason("add replicas to group %d", group.ID)
 		return
 	}
-	if p.stalledGroups[group.ID] || group.ID == kv.GlobalGroup && p.replaceDeadBlocker(group, dead) {
+	if p.stalledGroups[group.ID] || group.ID == clusterid.GlobalGroup && p.replaceDeadBlocker(group, dead) {
 		return
 	}
-	isDeadOrLeaving := func(id kv.NodeID) bool { return dead[id] || p.view.Nodes[id].IsLeaving() }
+	isDeadOrLeaving := func(id clusterid.NodeID) bool { return dead[id] || p.view.Nodes[id].IsLeaving() }
 	healthyCount := len(slices.DeleteFunc(slices.Clone(replicas), isDeadOrLeaving))
 	targetCount, areVoters := getTargetCount(p.view, group, p.region), hasVotersIn(group, p.region)
 	hasSurplus := len(replicas) > targetCount
 	// Each region changes its own global voters. Raft keeps as many voters as are listed, so the list must not shrink
 	// before the other regions have added theirs.
-	awaitsOtherRegions := group.ID == kv.GlobalGroup && len(group.Voters) <= planGlobalVoters(p.view).sum()
+	awaitsOtherRegions := group.ID == clusterid.GlobalGroup && len(group.Voters) <= planGlobalVoters(p.view).sum()
 	for _, id := range replicas {
 		if !isDeadOrLeaving(id) {
 			continue
 		}
-		var replacement kv.NodeID
+		var replacement clusterid.NodeID
 		if !hasSurplus || awaitsOtherRegions || !areVoters && healthyCount < targetCount {
 			replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
 		}
 		isLeaving := p.view.Nodes[id].IsLeaving()
 		isUnneeded := hasSurplus && (isLeaving || !awaitsOtherRegions) || !areVoters && isLeaving ||
-			group.ID == kv.GlobalGroup && p.blocksRegionDrop(id)
+			group.ID == clusterid.GlobalGroup && p.blocksRegionDrop(id)
 		isAbandoned := dead[id] && isLeaving
 		if replacement != 0 || isUnneeded && (isAbandoned || p.canRemoveReplica(group, id)) {
 			p.moveReplica(group, id, replacement, "the node is dead or leaving")
@@ -119,18 +119,18 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 
 // blocksRegionDrop reports whether Raft keeps a global voter of a dropped region because the listed voter node has not
 // been promoted. If node is removed from the list, fillRegion adds it again when it returns.
-func (p *planner) blocksRegionDrop(node kv.NodeID) bool {
+func (p *planner) blocksRegionDrop(node clusterid.NodeID) bool {
 	raftVoters := p.listGlobalRaftVoters()
-	return !slices.Contains(raftVoters, node) && slices.ContainsFunc(raftVoters, func(voter kv.NodeID) bool {
+	return !slices.Contains(raftVoters, node) && slices.ContainsFunc(raftVoters, func(voter clusterid.NodeID) bool {
 		return p.view.Nodes[voter] != nil && !slices.Contains(p.view.ListRegions(), p.view.Nodes[voter].Region)
 	})
 }
 
 // listGlobalRaftVoters returns the voters of the global group according to the most advanced replica in p.reports.
-func (p *planner) listGlobalRaftVoters() []kv.NodeID {
+func (p *planner) listGlobalRaftVoters() []clusterid.NodeID {
 	var latest ReplicaReport
 	for _, report := range p.reports {
-		if replica := report.FindReplica(kv.GlobalGroup); len(replica.Voters) > 0 &&
+		if replica := report.FindReplica(clusterid.GlobalGroup); len(replica.Voters) > 0 &&
 			replica.AppliedIndex >= latest.AppliedIndex {
 			latest = replica
 		}
@@ -141,7 +141,7 @@ func (p *planner) listGlobalRaftVoters() []kv.NodeID {
 // listDecommissionBlockers returns the listed global voters of other regions that have not been promoted, if a node of
 // this region is being decommissioned and Raft keeps an unlisted voter of this region for them.
 func (p *planner) listDecommissionBlockers() (blockers []*topology.Node) {
-	nodes, listed, raftVoters := p.view.ListRegionNodes(p.region), p.view.Groups[kv.GlobalGroup].Voters, p.listGlobalRaftVoters()
+	nodes, listed, raftVoters := p.view.ListRegionNodes(p.region), p.view.Groups[clusterid.GlobalGroup].Voters, p.listGlobalRaftVoters()
 	isDecommissioning := func(node *topology.Node) bool { return node.State == topology.Decommissioning }
 	isSurplus := func(node *topology.Node) bool {
 		return slices.Contains(raftVoters, node.ID) && !slices.Contains(listed, node.ID)
@@ -159,7 +159,7 @@ func (p *planner) listDecommissionBlockers() (blockers []*topology.Node) {
 
 // replaceDeadBlocker lists a node of this region instead of a dead one of listDecommissionBlockers, whose region may
 // have no coordinator. The list keeps its length, and so does Raft. fillRegion adds the dead node again when it returns.
-func (p *planner) replaceDeadBlocker(group *topology.Group, dead map[kv.NodeID]bool) (isChanged bool) {
+func (p *planner) replaceDeadBlocker(group *topology.Group, dead map[clusterid.NodeID]bool) (isChanged bool) {
 	for _, blocker := range p.listDecommissionBlockers() {
 		if !dead[blocker.ID] {
 			continue
@@ -177,16 +177,16 @@ func (p *planner) replaceDeadBlocker(group *topology.Group, dead map[kv.NodeID]b
 
 // canRemoveReplica is false for a read replica with rows until another one of the region is current (S20), provided
 // that any node remains in the region. Raft protects the rows of a voter.
-func (p *planner) canRemoveReplica(group *topology.Group, node kv.NodeID) bool {
+func (p *planner) canRemoveReplica(group *topology.Group, node clusterid.NodeID) bool {
 	isEmpty := p.reports[node] != nil && p.reports[node].FindReplica(group.ID).AppliedIndex == 0
 	return hasVotersIn(group, p.region) || isEmpty || len(ListVoterCandidates(p.view, p.region)) == 0 ||
-		slices.ContainsFunc(listRegionReplicas(p.view, group, p.region), func(other kv.NodeID) bool {
+		slices.ContainsFunc(listRegionReplicas(p.view, group, p.region), func(other clusterid.NodeID) bool {
 			return other != node && p.reports[other] != nil && p.reports[other].FindReplica(group.ID).isCurrent()
 		})
 }
 
 // moveReplica keeps a read replica that it replaces at the end of the list, from where repairGroup removes it.
-func (p *planner) moveReplica(group *topology.Group, from, to kv.NodeID, reason string) {
+func (p *planner) moveReplica(group *topology.Group, from, to clusterid.NodeID, reason string) {
 	edited := replaceReplica(group, from, to)
 	if to != 0 && !hasVotersIn(group, p.region) {
 		edited.ReadReplicas = append(edited.ReadReplicas, from)
@@ -197,7 +197,7 @@ func (p *planner) moveReplica(group *topology.Group, from, to kv.NodeID, reason 
 
 // replaceReplica returns the next version of group, without from and with to unless that is 0. A new
 // voter of a regional group goes last, so that one that has the data becomes the preferred leader.
-func replaceReplica(group *topology.Group, from, to kv.NodeID) *topology.Group {
+func replaceReplica(group *topology.Group, from, to clusterid.NodeID) *topology.Group {
 	edited := group.Edit()
 	list := &edited.ReadReplicas
 	if slices.Contains(edited.Voters, from) {
@@ -205,7 +205,7 @@ func replaceReplica(group *topology.Group, from, to kv.NodeID) *topology.Group {
 	}
 	index := slices.Index(*list, from)
 	*list = slices.Delete(*list, index, index+1)
-	if group.ID != kv.GlobalGroup {
+	if group.ID != clusterid.GlobalGroup {
 		index = len(*list)
 	}
 	if to != 0 {

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -36,12 +36,12 @@ func checkLossDuringReplacements(t *testing.T, seed uint64) {
 	servertest.Execute(t, cluster.Connect(2), westSchema+"CREATE TABLE receipts (id int PRIMARY KEY) WITH (locality = 'global', read_lease = off)")
 	stopWriters := startPairWriters(t, cluster)
 	defer stopWriters()
-	others := []kv.NodeID{1, 3, 4, 5}
+	others := []clusterid.NodeID{1, 3, 4, 5}
 	for range 2 + random.IntN(6) {
 		displaceCopy(t, cluster, random)
 		time.Sleep(time.Duration(random.Int64N(int64(5 * time.Second))))
 	}
-	lost := []kv.NodeID{2, others[random.IntN(len(others))]}[:lossCount]
+	lost := []clusterid.NodeID{2, others[random.IntN(len(others))]}[:lossCount]
 	for _, id := range lost {
 		cluster.Wipe(id)
 	}
@@ -49,7 +49,7 @@ func checkLossDuringReplacements(t *testing.T, seed uint64) {
 	t.Logf("%s: nodes %v are destroyed", time.Now().Format(time.StampMilli), lost)
 	// The survivors lose their power too, so only their durable checkpoints count.
 	cluster.Restart(cluster.ListNodes()...)
-	survivor := slices.DeleteFunc(others, func(id kv.NodeID) bool { return slices.Contains(lost, id) })[0]
+	survivor := slices.DeleteFunc(others, func(id clusterid.NodeID) bool { return slices.Contains(lost, id) })[0]
 	cluster.WaitUntilReady(survivor)
 	time.Sleep(5 * time.Second)
 	if output, err := cluster.Recover(t.Context(), survivor, servertest.RecoverOptions{Name: "us-west", AcceptsDataLoss: true}); err != nil {
@@ -100,7 +100,7 @@ func displaceCopy(t *testing.T, cluster *servertest.Cluster, random *rand.Rand) 
 		testutil.RequireNoError(t, controller.Replication.SetDropsReadReplicas(!controller.Replication.DropsReadReplicas()))
 	case 4, 5:
 		// The logs are trimmed behind these checkpoints.
-		for _, node := range append([]kv.NodeID{2, id}, group.Standbys[random.IntN(2):]...) {
+		for _, node := range append([]clusterid.NodeID{2, id}, group.Standbys[random.IntN(2):]...) {
 			testutil.RequireNoError(t, cluster.GetServer(node).Placement().Host.Engine.Flush())
 		}
 	default:

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/replication"
@@ -33,7 +33,7 @@ type NodeReport struct {
 
 // WitnessReport describes the log of one witness.
 type WitnessReport struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	// Range is the part of the log after its last gap.
 	witness.Range
 	// ClosedLag is the node's clock minus Closed.
@@ -44,11 +44,11 @@ type WitnessReport struct {
 
 // ReplicaReport describes one replica.
 type ReplicaReport struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	Role  replication.Role
 	// Leader and Voters, which is sorted, are the Raft state as this replica knows it.
-	Leader       kv.NodeID
-	Voters       []kv.NodeID
+	Leader       clusterid.NodeID
+	Voters       []clusterid.NodeID
 	AppliedIndex uint64
 	// ClosedLag is the node's clock minus the closed timestamp, if HasClosed.
 	HasClosed      bool
@@ -72,7 +72,7 @@ type ReplicaReport struct {
 }
 
 // FindReplica returns the node's replica of group, or the zero value. r may be nil.
-func (r *NodeReport) FindReplica(group kv.GroupID) ReplicaReport {
+func (r *NodeReport) FindReplica(group clusterid.GroupID) ReplicaReport {
 	for i := 0; r != nil && i < len(r.Replicas); i++ {
 		if r.Replicas[i].Group == group {
 			return r.Replicas[i]
@@ -82,7 +82,7 @@ func (r *NodeReport) FindReplica(group kv.GroupID) ReplicaReport {
 }
 
 // FindWitness returns the node's witness log of group, or the zero value. r may be nil.
-func (r *NodeReport) FindWitness(group kv.GroupID) WitnessReport {
+func (r *NodeReport) FindWitness(group clusterid.GroupID) WitnessReport {
 	for i := 0; r != nil && i < len(r.Witnesses); i++ {
 		if r.Witnesses[i].Group == group {
 			return r.Witnesses[i]
@@ -92,10 +92,10 @@ func (r *NodeReport) FindWitness(group kv.GroupID) WitnessReport {
 }
 
 // Reports holds the reports of the nodes that answered.
-type Reports map[kv.NodeID]*NodeReport
+type Reports map[clusterid.NodeID]*NodeReport
 
 // FindLeader returns the node that reports leading group, or 0.
-func (r Reports) FindLeader(group kv.GroupID) kv.NodeID {
+func (r Reports) FindLeader(group clusterid.GroupID) clusterid.NodeID {
 	for node, report := range r {
 		if report.FindReplica(group).Role == replication.RoleLeader {
 			return node

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/replication"
 	"regionsql/internal/replication/witness"
@@ -45,8 +45,8 @@ func encodeReplicaReport(r ReplicaReport) *placementpb.ReplicaReport {
 
 func decodeReplicaReport(m *placementpb.ReplicaReport) ReplicaReport {
 	return ReplicaReport{
-		Group: kv.GroupID(m.Group), Role: replication.Role(m.Role), Leader: kv.NodeID(m.Leader),
-		Voters:       codec.ConvertIntegers[kv.NodeID](m.Voters),
+		Group: clusterid.GroupID(m.Group), Role: replication.Role(m.Role), Leader: clusterid.NodeID(m.Leader),
+		Voters:       codec.ConvertIntegers[clusterid.NodeID](m.Voters),
 		AppliedIndex: m.AppliedIndex, HasClosed: m.HasClosed, ClosedLag: time.Duration(m.ClosedLagNanoseconds), DiskBytes: m.DiskBytes,
 		UnflushedBytes: int(m.UnflushedBytes), IsRewriting: m.IsRewriting, RequestCount: m.RequestCount,
 		PendingCount: int(m.PendingCount), LockCount: int(m.LockCount), IsRetirable: m.IsRetirable,
@@ -63,7 +63,7 @@ func encodeWitnessReport(r WitnessReport) *placementpb.WitnessReport {
 
 func decodeWitnessReport(m *placementpb.WitnessReport) WitnessReport {
 	return WitnessReport{
-		Group:     kv.GroupID(m.Group),
+		Group:     clusterid.GroupID(m.Group),
 		Range:     witness.Range{FirstIndex: m.FirstIndex, LastIndex: m.LastIndex, Closed: hlc.Timestamp(m.Closed), IsContiguous: m.IsContiguous},
 		ClosedLag: time.Duration(m.ClosedLagNanoseconds), IsOverQuota: m.IsOverQuota, IsFull: m.IsFull, DiskBytes: m.DiskBytes,
 	}

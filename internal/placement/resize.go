@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/replication"
 )
 
@@ -25,7 +27,7 @@ const (
 // ranges only after the group's size has changed, so an idle group costs nothing.
 type resizer struct {
 	*Controller
-	passes map[kv.GroupID]resizePass
+	passes map[clusterid.GroupID]resizePass
 }
 
 type resizePass struct {
@@ -37,9 +39,9 @@ type resizePass struct {
 
 func (r *resizer) runRound(ctx context.Context) (err error) {
 	previous := r.passes
-	r.passes = map[kv.GroupID]resizePass{}
+	r.passes = map[clusterid.GroupID]resizePass{}
 	for _, led := range r.BuildReport().Replicas {
-		if led.Role != replication.RoleLeader || led.Group == kv.GlobalGroup {
+		if led.Role != replication.RoleLeader || led.Group == clusterid.GlobalGroup {
 			continue
 		}
 		pass := previous[led.Group]
@@ -56,7 +58,7 @@ func (r *resizer) runRound(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *resizer) continuePass(ctx context.Context, group kv.GroupID, next []byte) ([]byte, error) {
+func (r *resizer) continuePass(ctx context.Context, group clusterid.GroupID, next []byte) ([]byte, error) {
 	s, err := r.startSurvey(group)
 	for budget := maxResizedRangeCount; budget > 0 && err == nil; {
 		var ranges []sizedRange
@@ -123,12 +125,12 @@ func (r *resizer) splitLargeRange(ctx context.Context, s *survey, large sizedRan
 }
 
 // listSplitCandidates returns routing keys of span that are evenly spaced in bytes.
-func (r *resizer) listSplitCandidates(ctx context.Context, s *survey, span kv.Span) (candidates [][]byte, err error) {
+func (r *resizer) listSplitCandidates(ctx context.Context, s *survey, span kvkey.Span) (candidates [][]byte, err error) {
 	stepBytes := int(r.MaxRangeBytes/candidatesPerRange) + 1
 	for {
 		var next []byte
 		byteCount := 0
-		err := s.store.Scan(span, false, func(key []byte, row kv.Row, _ hlc.Timestamp) bool {
+		err := s.store.Scan(span, false, func(key []byte, row kvrow.Row, _ hlc.Timestamp) bool {
 			if byteCount >= stepBytes {
 				next = bytes.Clone(key)
 			}
@@ -138,7 +140,7 @@ func (r *resizer) listSplitCandidates(ctx context.Context, s *survey, span kv.Sp
 		if err != nil || next == nil {
 			return candidates, err
 		}
-		span.Start, candidates = next, append(candidates, kv.AppendRoutingKey(nil, next))
+		span.Start, candidates = next, append(candidates, kvkey.AppendRoutingKey(nil, next))
 		if err := ctxtime.Sleep(ctx, time.Duration(byteCount)*time.Second/maxScanBytesPerSecond); err != nil {
 			return nil, err
 		}

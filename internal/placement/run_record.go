@@ -6,13 +6,16 @@ import (
 	"fmt"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/replication"
 )
 
 const (
-	runIndex              = 2 // Index 1 of kv.TopologyKeyspace holds the topology records.
-	runColumn kv.ColumnID = 1
+	runIndex                 = 2 // Index 1 of kvkey.TopologyKeyspace holds the topology records.
+	runColumn kvrow.ColumnID = 1
 )
 
 // runRecord is the row of the global group that describes the latest run of a node.
@@ -41,7 +44,7 @@ func (c *Controller) RecordStart(ctx context.Context, run uint64) (previousStop 
 }
 
 // RecordStop saves stop, unless node has started again since run.
-func (c *Controller) RecordStop(ctx context.Context, node kv.NodeID, run uint64, stop replication.StopRecord) error {
+func (c *Controller) RecordStop(ctx context.Context, node clusterid.NodeID, run uint64, stop replication.StopRecord) error {
 	return c.updateRunRecord(ctx, node, func(record *runRecord) {
 		if record.run == run {
 			record.stop = stop
@@ -49,11 +52,11 @@ func (c *Controller) RecordStop(ctx context.Context, node kv.NodeID, run uint64,
 	})
 }
 
-func (c *Controller) updateRunRecord(ctx context.Context, node kv.NodeID, update func(*runRecord)) error {
-	prefix := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.TopologyKeyspace, runIndex)
-	key, rows := binary.BigEndian.AppendUint32(prefix, uint32(node)), make([]kv.Row, 1)
+func (c *Controller) updateRunRecord(ctx context.Context, node clusterid.NodeID, update func(*runRecord)) error {
+	prefix := kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.TopologyKeyspace, runIndex)
+	key, rows := binary.BigEndian.AppendUint32(prefix, uint32(node)), make([]kvrow.Row, 1)
 	return kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		if err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns}, rows); err != nil {
+		if err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kvrow.AllColumns}, rows); err != nil {
 			return err
 		}
 		var record runRecord
@@ -63,6 +66,6 @@ func (c *Controller) updateRunRecord(ctx context.Context, node kv.NodeID, update
 			}
 		}
 		update(&record)
-		return txn.Put(key, kv.NewRow(nil).AppendBytes(runColumn, codec.Append(nil, &record)), kv.AllColumns)
+		return txn.Put(key, kvrow.NewRow(nil).AppendBytes(runColumn, codec.Append(nil, &record)), kvrow.AllColumns)
 	})
 }

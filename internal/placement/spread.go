@@ -6,7 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -25,12 +26,12 @@ type spreadPlan struct {
 	// pieces are sorted and disjoint.
 	pieces []spreadPiece
 	// targets holds the group of each new voter set, or 0 before its first move.
-	targets []kv.GroupID
+	targets []clusterid.GroupID
 }
 
 // spreadPiece assigns a span to an index of spreadPlan.targets.
 type spreadPiece struct {
-	span   kv.Span
+	span   kvkey.Span
 	target int
 }
 
@@ -41,14 +42,14 @@ type spreadInput struct {
 	diskBytes                  uint64
 }
 
-func (p *planner) listPartitionGroups(partition kv.Partition) []*topology.Group {
+func (p *planner) listPartitionGroups(partition kvkey.Partition) []*topology.Group {
 	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
 		return group.Partition != partition
 	})
 }
 
 // listFreeNodes returns the usable nodes of the region that vote in none of groups.
-func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []kv.NodeID) {
+func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []clusterid.NodeID) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
 		isVoter := slices.ContainsFunc(groups, func(group *topology.Group) bool {
 			return slices.Contains(group.Voters, node.ID)
@@ -62,8 +63,8 @@ func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []kv.NodeID) {
 
 // listSpreadInputs describes the stable partitions that have free voter sets. It omits those whose
 // new groups would be too large, which spread by whole replicas (disk.go).
-func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
-	inputs := map[kv.Partition]spreadInput{}
+func (p *planner) listSpreadInputs() map[kvkey.Partition]spreadInput {
+	inputs := map[kvkey.Partition]spreadInput{}
 	for partition := range p.view.Partitions {
 		groups := p.listPartitionGroups(partition)
 		if partition.Home != p.region ||
@@ -71,7 +72,7 @@ func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
 			continue
 		}
 		input := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}
-		voters := map[kv.NodeID]bool{}
+		voters := map[clusterid.NodeID]bool{}
 		for _, group := range groups {
 			input.diskBytes += p.getGroupBytes(group)
 			for _, node := range group.Voters {
@@ -109,7 +110,7 @@ func buildSpreadPlan(
 		return plan
 	}
 	setCount := int64(input.usedSetCount + input.freeSetCount)
-	plan.targets = make([]kv.GroupID, input.freeSetCount)
+	plan.targets = make([]clusterid.GroupID, input.freeSetCount)
 	var movedBytes int64
 	for _, keys := range groupKeys {
 		keptBytes := keys.sumWeights() * int64(input.usedSetCount) / setCount
@@ -143,9 +144,9 @@ func areAdjacent(view *topology.Topology, first, second spreadPiece) bool {
 
 // continueSpreading starts the moves of plans that can start, and returns the plans that remain once
 // these are committed. A plan ends with the last move of its partition.
-func (p *planner) continueSpreading(plans map[kv.Partition]spreadPlan) map[kv.Partition]spreadPlan {
-	remaining := map[kv.Partition]spreadPlan{}
-	for _, partition := range slices.SortedFunc(maps.Keys(plans), func(a, b kv.Partition) int {
+func (p *planner) continueSpreading(plans map[kvkey.Partition]spreadPlan) map[kvkey.Partition]spreadPlan {
+	remaining := map[kvkey.Partition]spreadPlan{}
+	for _, partition := range slices.SortedFunc(maps.Keys(plans), func(a, b kvkey.Partition) int {
 		return cmp.Compare(a.Class, b.Class)
 	}) {
 		next := spreadPlan{targets: slices.Clone(plans[partition].targets)}
@@ -166,9 +167,9 @@ func (p *planner) continueSpreading(plans map[kv.Partition]spreadPlan) map[kv.Pa
 // moveUpperHalf moves the upper half of adjacent pieces to the target of the first in that half, and
 // returns the pieces that still need a move. A group takes part in one move at a time, so halving
 // takes a logarithmic number of steps. Pieces that can no longer move as planned are dropped.
-func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []kv.GroupID) []spreadPiece {
+func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []clusterid.GroupID) []spreadPiece {
 	middle := len(pieces) / 2
-	span := kv.Span{Start: pieces[middle].span.Start, End: pieces[len(pieces)-1].span.End}
+	span := kvkey.Span{Start: pieces[middle].span.Start, End: pieces[len(pieces)-1].span.End}
 	source, target := p.view.Groups[p.view.FindEntry(span.Start).Group], p.view.Groups[targets[pieces[middle].target]]
 	if target == source || target != nil && len(target.Voters) == 0 {
 		return nil
@@ -196,13 +197,13 @@ func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []kv.GroupID) []sp
 
 // chooseVoterSet returns nodes that are free for source's partition and have free space for its rows, or
 // nil. It prefers the voters of another partition's group.
-func (p *planner) chooseVoterSet(source *topology.Group) []kv.NodeID {
+func (p *planner) chooseVoterSet(source *topology.Group) []clusterid.NodeID {
 	free := p.listFreeNodes(p.listPartitionGroups(source.Partition))
-	isUsable := func(node kv.NodeID) bool {
+	isUsable := func(node clusterid.NodeID) bool {
 		return slices.Contains(free, node) && p.hasDiskSpace(node, p.getGroupBytes(source))
 	}
 	for _, group := range p.listHomeGroups() {
-		if !slices.ContainsFunc(group.Voters, func(node kv.NodeID) bool { return !isUsable(node) }) {
+		if !slices.ContainsFunc(group.Voters, func(node clusterid.NodeID) bool { return !isUsable(node) }) {
 			return group.Voters
 		}
 	}

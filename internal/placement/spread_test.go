@@ -5,14 +5,15 @@ import (
 	"slices"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
 const testKeyCount = 600
 
 // listGroupKeys returns the keys of each group of partition, out of testKeyCount keys of keyBytes each.
-func listGroupKeys(view *topology.Topology, partition kv.Partition, keyBytes int64) (groupKeys []weightedKeys) {
+func listGroupKeys(view *topology.Topology, partition kvkey.Partition, keyBytes int64) (groupKeys []weightedKeys) {
 	for _, group := range newConvergedPlanner(view, 0).listPartitionGroups(partition) {
 		var keys weightedKeys
 		for i := range uint16(testKeyCount) {
@@ -28,7 +29,7 @@ func listGroupKeys(view *topology.Topology, partition kv.Partition, keyBytes int
 
 // spreadUntilDone plans for region 1 and completes each round's moves at once.
 func spreadUntilDone(view *topology.Topology, keyBytes int64) (_ *topology.Topology, roundCount int) {
-	p, plans := newConvergedPlanner(view, 0), map[kv.Partition]spreadPlan{}
+	p, plans := newConvergedPlanner(view, 0), map[kvkey.Partition]spreadPlan{}
 	for partition, input := range p.listSpreadInputs() {
 		plans[partition] = buildSpreadPlan(view, input, listGroupKeys(view, partition, keyBytes), p.MinSpreadBytes)
 	}
@@ -48,7 +49,7 @@ func spreadUntilDone(view *topology.Topology, keyBytes int64) (_ *topology.Topol
 	}
 }
 
-func checkEvenSpread(t *testing.T, view *topology.Topology, partition kv.Partition, groupCount int) {
+func checkEvenSpread(t *testing.T, view *topology.Topology, partition kvkey.Partition, groupCount int) {
 	t.Helper()
 	checkReplicaRules(t, view)
 	groupKeys := listGroupKeys(view, partition, 1)
@@ -60,11 +61,11 @@ func checkEvenSpread(t *testing.T, view *topology.Topology, partition kv.Partiti
 }
 
 func TestPartitionsSpreadOverSharedVoterSets(t *testing.T) {
-	orders, stock := kv.Partition{Home: 1}, kv.Partition{Home: 1, Class: 2}
+	orders, stock := kvkey.Partition{Home: 1}, kvkey.Partition{Home: 1, Class: 2}
 	view, roundCount := spreadUntilDone(buildTopology(2, 60, orders, stock), 1<<20)
 	checkEvenSpread(t, view, orders, 20)
 	checkEvenSpread(t, view, stock, 20)
-	voterSets := map[kv.NodeID][]kv.NodeID{}
+	voterSets := map[clusterid.NodeID][]clusterid.NodeID{}
 	for _, group := range view.ListGroups()[1:] {
 		for _, node := range group.Voters {
 			if other := voterSets[node]; other != nil && !slices.Equal(other, group.Voters) {
@@ -79,7 +80,7 @@ func TestPartitionsSpreadOverSharedVoterSets(t *testing.T) {
 }
 
 func TestAddedVoterSetTakesRowsFromEveryGroup(t *testing.T) {
-	partition := kv.Partition{Home: 1}
+	partition := kvkey.Partition{Home: 1}
 	view, _ := spreadUntilDone(buildTopology(1, 6, partition), 1<<20)
 	for _, node := range buildTopology(1, 9).ListNodes() {
 		view = view.Merge(node)
@@ -96,7 +97,7 @@ func TestAddedVoterSetTakesRowsFromEveryGroup(t *testing.T) {
 }
 
 func TestSmallPartitionUsesFewVoterSets(t *testing.T) {
-	partition := kv.Partition{Home: 1}
+	partition := kvkey.Partition{Home: 1}
 	for keyBytes, groupCount := range map[int64]int{0: 1, 100: 1, 1000: 4} {
 		view, _ := spreadUntilDone(buildTopology(1, 60, partition), keyBytes)
 		checkEvenSpread(t, view, partition, groupCount)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
@@ -18,9 +18,9 @@ const maxActiveClosedLag = 3 * time.Second
 
 // findStalledGroups returns the groups of other regions that are not known to have a quorum.
 func (c *coordinator) findStalledGroups(
-	ctx context.Context, view *topology.Topology, reports Reports, dead map[kv.NodeID]bool,
-) map[kv.GroupID]bool {
-	stalled := map[kv.GroupID]bool{}
+	ctx context.Context, view *topology.Topology, reports Reports, dead map[clusterid.NodeID]bool,
+) map[clusterid.GroupID]bool {
+	stalled := map[clusterid.GroupID]bool{}
 	for _, group := range view.ListGroups() {
 		if !hasVotersIn(group, c.Host.Region) {
 			stalled[group.ID] = true
@@ -28,7 +28,7 @@ func (c *coordinator) findStalledGroups(
 	}
 	reports.deleteActiveGroups(stalled)
 	// A replica that needs a replacement may be the only one of this region.
-	needsReplacement := func(node kv.NodeID) bool {
+	needsReplacement := func(node clusterid.NodeID) bool {
 		return dead[node] || view.Nodes[node].Region == c.Host.Region && view.Nodes[node].IsLeaving()
 	}
 	var voters []*topology.Node
@@ -47,7 +47,7 @@ func (c *coordinator) findStalledGroups(
 
 func (r ReplicaReport) isCurrent() bool { return r.HasClosed && r.ClosedLag < maxActiveClosedLag }
 
-func (r Reports) deleteActiveGroups(groups map[kv.GroupID]bool) {
+func (r Reports) deleteActiveGroups(groups map[clusterid.GroupID]bool) {
 	for _, report := range r {
 		for _, replica := range report.Replicas {
 			if replica.isCurrent() {
@@ -59,10 +59,10 @@ func (r Reports) deleteActiveGroups(groups map[kv.GroupID]bool) {
 
 // hasForeignData reports whether node has a replica or a witness log of another region's group. It keeps one that is no
 // longer listed for as long as a recovery may need it.
-func (p *planner) hasForeignData(node kv.NodeID) bool {
+func (p *planner) hasForeignData(node clusterid.NodeID) bool {
 	report := p.reports[node]
 	isForeign := func(replica ReplicaReport) bool {
-		return replica.Group != kv.GlobalGroup && replica.Role == replication.RoleReadReplica
+		return replica.Group != clusterid.GlobalGroup && replica.Role == replication.RoleReadReplica
 	}
 	return report != nil && (len(report.Witnesses) > 0 || slices.ContainsFunc(report.Replicas, isForeign))
 }

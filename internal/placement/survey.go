@@ -6,8 +6,11 @@ import (
 	"math/big"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
@@ -15,7 +18,7 @@ import (
 // survey measures the ranges of a group in this node's store, which lags the log by a few seconds.
 type survey struct {
 	view  *topology.Topology
-	group kv.GroupID
+	group clusterid.GroupID
 	store *storage.GroupStore
 	// indexPrefixes is sorted, and lists the indexes that have rows.
 	indexPrefixes [][]byte
@@ -25,15 +28,15 @@ type sizedRange struct {
 	Range
 	diskBytes uint64
 	// largestIndex is the span of keys that contributes most to diskBytes.
-	largestIndex kv.Span
+	largestIndex kvkey.Span
 }
 
-func (c *Controller) startSurvey(group kv.GroupID) (*survey, error) {
+func (c *Controller) startSurvey(group clusterid.GroupID) (*survey, error) {
 	s := &survey{view: c.Registry.Get(), group: group, store: c.Host.Engine.Group(group)}
 	for remaining, isFound := storage.AllKeys, true; isFound; {
 		isFound = false
-		err := s.store.Scan(remaining, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
-			index := kv.PrefixSpan(key[:kv.IndexPrefixLength])
+		err := s.store.Scan(remaining, false, func(key []byte, _ kvrow.Row, _ hlc.Timestamp) bool {
+			index := kvkey.PrefixSpan(key[:kvkey.IndexPrefixLength])
 			s.indexPrefixes = append(s.indexPrefixes, index.Start)
 			remaining.Start = index.End
 			isFound = index.Contains(key)
@@ -60,10 +63,10 @@ func (s *survey) listRanges(start []byte, maxBoundaryCount int) (ranges []sizedR
 		span.Start = start
 	}
 	var boundaries []kv.Pair
-	boundarySpan := kv.Span{Start: makeBoundaryKey(span.Start), End: makeBoundaryKey(span.End)}
-	err = s.store.Scan(boundarySpan, false, func(key []byte, row kv.Row, _ hlc.Timestamp) bool {
+	boundarySpan := kvkey.Span{Start: makeBoundaryKey(span.Start), End: makeBoundaryKey(span.End)}
+	err = s.store.Scan(boundarySpan, false, func(key []byte, row kvrow.Row, _ hlc.Timestamp) bool {
 		if len(boundaries) == maxBoundaryCount {
-			span.End = kv.AppendRoutingKey(nil, key)
+			span.End = kvkey.AppendRoutingKey(nil, key)
 			return false
 		}
 		boundaries = append(boundaries, kv.Pair{Key: bytes.Clone(key), Row: bytes.Clone(row)})
@@ -76,7 +79,7 @@ func (s *survey) listRanges(start []byte, maxBoundaryCount int) (ranges []sizedR
 }
 
 // measureOwnedRanges returns the group's ranges in span, which lies in one keyspace.
-func (s *survey) measureOwnedRanges(span kv.Span, boundaries []kv.Pair) (ranges []sizedRange, err error) {
+func (s *survey) measureOwnedRanges(span kvkey.Span, boundaries []kv.Pair) (ranges []sizedRange, err error) {
 	for _, listed := range divideSpan(s.view, span, boundaries) {
 		if listed.Group == s.group && err == nil {
 			ranges = append(ranges, sizedRange{Range: listed})
@@ -86,13 +89,15 @@ func (s *survey) measureOwnedRanges(span kv.Span, boundaries []kv.Pair) (ranges 
 	return ranges, err
 }
 
-func getKeyspaceSpan(key []byte) kv.Span { return kv.PrefixSpan(key[:kv.KeyspacePrefixLength]) }
+func getKeyspaceSpan(key []byte) kvkey.Span {
+	return kvkey.PrefixSpan(key[:kvkey.KeyspacePrefixLength])
+}
 
 func (s *survey) measureRange(measured *sizedRange) error {
 	var largestBytes uint64
 	for _, prefix := range s.indexPrefixes {
-		span, overlaps := kv.GetIndexSpan(prefix, measured.Span)
-		if !overlaps || bytes.Equal(prefix, makeBoundaryKey(prefix[:kv.KeyspacePrefixLength])) {
+		span, overlaps := kvkey.GetIndexSpan(prefix, measured.Span)
+		if !overlaps || bytes.Equal(prefix, makeBoundaryKey(prefix[:kvkey.KeyspacePrefixLength])) {
 			continue
 		}
 		size, err := s.store.EstimateBytes(span)
@@ -160,12 +165,12 @@ func (s *survey) halveRange(whole sizedRange) ([]sizedRange, error) {
 	if err := cmp.Or(firstErr, lastErr); err != nil || first == nil || bytes.Compare(first, last) >= 0 {
 		return nil, err
 	}
-	middle, err := s.findKey(kv.Span{Start: computeMiddleKey(first, last), End: whole.largestIndex.End}, false)
+	middle, err := s.findKey(kvkey.Span{Start: computeMiddleKey(first, last), End: whole.largestIndex.End}, false)
 	if err != nil || middle == nil {
 		return nil, err
 	}
 	halves := []sizedRange{{Range: whole.Range}, {Range: whole.Range}}
-	halves[0].Span.End = kv.AppendRoutingKey(nil, middle)
+	halves[0].Span.End = kvkey.AppendRoutingKey(nil, middle)
 	halves[1].Span.Start = halves[0].Span.End
 	if err := s.measureRange(&halves[0]); err != nil {
 		return halves, err
@@ -175,8 +180,8 @@ func (s *survey) halveRange(whole sizedRange) ([]sizedRange, error) {
 }
 
 // findKey returns the first or the last stored key of span, or nil.
-func (s *survey) findKey(span kv.Span, isLast bool) (found []byte, err error) {
-	err = s.store.Scan(span, isLast, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+func (s *survey) findKey(span kvkey.Span, isLast bool) (found []byte, err error) {
+	err = s.store.Scan(span, isLast, func(key []byte, _ kvrow.Row, _ hlc.Timestamp) bool {
 		found = bytes.Clone(key)
 		return false
 	})

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/server/servertest"
 )
@@ -23,8 +23,8 @@ func TestDeadVoterOfAnAddedRegionDoesNotBlockADecommission(t *testing.T) {
 				const hasFiveVoters = `SELECT count(*) = 1 FROM regionsql.replicas
 					WHERE group_id = 1 AND role = 'leader' AND cardinality(voters) = 5 AND NOT $1::int = ANY (voters)`
 				servertest.WaitUntilTrue(t, connection, time.Minute, hasFiveVoters, 0)
-				listVoters := func() []kv.NodeID {
-					return cluster.GetServer(1).Placement().Registry.Get().Groups[kv.GlobalGroup].Voters
+				listVoters := func() []clusterid.NodeID {
+					return cluster.GetServer(1).Placement().Registry.Get().Groups[clusterid.GlobalGroup].Voters
 				}
 				servertest.Execute(t, connection, "SELECT regionsql.add_region('ap-south')")
 				added := cluster.StartNode("ap-south")

@@ -13,8 +13,8 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement/placementpb"
 	"regionsql/internal/topology"
@@ -38,7 +38,7 @@ const (
 )
 
 // VersionReports holds the reports of the nodes that answered.
-type VersionReports map[kv.NodeID]*placementpb.VersionReport
+type VersionReports map[clusterid.NodeID]*placementpb.VersionReport
 
 func (c *Controller) serveVersions(call transport.Request) {
 	call.Reply(codec.MarshalProtobuf(&placementpb.VersionReport{
@@ -89,7 +89,7 @@ func (c *Controller) FinalizeUpgrade(ctx context.Context) (clusterversion.Versio
 
 // checkSupport returns an error that names the members of view that are unreachable or do not support target.
 func (r VersionReports) checkSupport(view *topology.Topology, target clusterversion.Version) error {
-	var older, unreachable []kv.NodeID
+	var older, unreachable []clusterid.NodeID
 	for _, node := range view.ListNodes() {
 		if report := r[node.ID]; report == nil {
 			unreachable = append(unreachable, node.ID)
@@ -115,7 +115,7 @@ func (r VersionReports) checkSupport(view *topology.Topology, target clustervers
 
 func (c *Controller) waitForEnforcement(ctx context.Context, view *topology.Topology, target clusterversion.Version) error {
 	for deadline := time.Now().Add(enforcementTimeout); ; {
-		var pending []kv.NodeID
+		var pending []clusterid.NodeID
 		reports := c.CollectVersions(ctx, view)
 		for _, node := range view.ListNodes() {
 			if reports[node.ID].GetRequiredVersion() < uint32(target) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -23,7 +23,7 @@ func (s *Service) describeSources(ctx context.Context, plan *RegionPlan) (source
 		sources[group] = sourceState{loggedThrough: source.CompleteThrough, isExact: source.isExact()}
 	}
 	var mutex sync.Mutex
-	describeGroup := func(group kv.GroupID, call sourceCaller) error {
+	describeGroup := func(group clusterid.GroupID, call sourceCaller) error {
 		result, err := call(request{Step: stepSummarizeAttempts, Group: group, LostGroups: plan.groups})
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ func (s *Service) describeSources(ctx context.Context, plan *RegionPlan) (source
 }
 
 // selectLeadersOrCopies returns all copies during an election, or if only other nodes reach the leader of group.
-func (nodes survey) selectLeadersOrCopies(group kv.GroupID) survey {
+func (nodes survey) selectLeadersOrCopies(group clusterid.GroupID) survey {
 	if leaders := nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].IsLeader }); len(leaders) > 0 {
 		return leaders
 	}
@@ -98,7 +98,7 @@ func (s *Service) addPreparedCommits(ctx context.Context, plan *RegionPlan, sour
 		if preparedAt == 0 {
 			continue
 		}
-		groups := slices.DeleteFunc(slices.Clone(summary.Participants), func(group kv.GroupID) bool {
+		groups := slices.DeleteFunc(slices.Clone(summary.Participants), func(group clusterid.GroupID) bool {
 			return !sources.isSurviving(group)
 		})
 		query := protocol.QueryRequest{Txn: id.Txn, Attempt: id.Attempt, SentAt: id.Txn.Start, ValidThrough: summary.ValidThrough}

@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
 
-func startRecovery(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, name string, acceptsPartial bool) <-chan error {
+func startRecovery(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, name string, acceptsPartial bool) <-chan error {
 	result, options := make(chan error, 1), acceptLoss(name)
 	if name == "global" {
 		options = destroyOthers(cluster, node)
@@ -29,7 +30,7 @@ func startRecovery(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, na
 
 // A commit that follows the first recovery to succeed must outlast the other.
 func TestConcurrentRecoveriesLoseNothing(t *testing.T) {
-	for name, lost := range map[string][]kv.NodeID{"eu-west": {5, 6}, "global": {3, 4, 5, 6}} {
+	for name, lost := range map[string][]clusterid.NodeID{"eu-west": {5, 6}, "global": {3, 4, 5, 6}} {
 		for _, delay := range []time.Duration{0, 1, 3, 100, 300, 600, 1500, 4000} {
 			delay *= time.Millisecond
 			t.Run(name+"/"+delay.String(), func(t *testing.T) {
@@ -65,8 +66,8 @@ func TestConcurrentRecoveriesLoseNothing(t *testing.T) {
 	}
 }
 
-func mergeGlobalFence(cluster *servertest.Cluster, fenceTime, lineage hlc.Timestamp, nodes ...kv.NodeID) {
-	fence := topology.GroupFence{Group: kv.GlobalGroup, Version: uint64(fenceTime), Time: fenceTime, Lineage: lineage}
+func mergeGlobalFence(cluster *servertest.Cluster, fenceTime, lineage hlc.Timestamp, nodes ...clusterid.NodeID) {
+	fence := topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(fenceTime), Time: fenceTime, Lineage: lineage}
 	if fence.IsLifted() {
 		fence.Version++
 	}
@@ -105,7 +106,7 @@ func TestS20RecoveryOutlastsTheReadLeaseOfAnOldNode(t *testing.T) {
 	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
 		old := cluster.Connect(3)
 		servertest.Execute(t, old, "CREATE TABLE notes (id int) WITH (home_region = 'eu-west', read_replicas = 0)")
-		setBlocked(cluster, []kv.NodeID{3}, []kv.NodeID{2, 4}, true)
+		setBlocked(cluster, []clusterid.NodeID{3}, []clusterid.NodeID{2, 4}, true)
 		waitUntilJoined(t, cluster, cluster.StartNode("eu-west"))
 		start := time.Now()
 		requireOutput(t, cluster, 2, servertest.RecoverOptions{Name: "eu-west"}, "no copy", "Warning: .* only cut off")
@@ -143,8 +144,10 @@ func TestS20NodeKnowsOfAFenceAsSoonAsItHasTheRow(t *testing.T) {
 		connection, observer := cluster.Connect(1), cluster.GetServer(2).Placement()
 		servertest.Execute(t, connection, createCounters)
 		fence, result := topology.GroupFence{Group: findGroup(t, connection, "counters")}, make(chan error, 1)
-		go func() { result <- cluster.GetServer(1).Placement().FenceGroups(t.Context(), []kv.GroupID{fence.Group}) }()
-		span := kv.PrefixSpan(fence.GetKey())
+		go func() {
+			result <- cluster.GetServer(1).Placement().FenceGroups(t.Context(), []clusterid.GroupID{fence.Group})
+		}()
+		span := kvkey.PrefixSpan(fence.GetKey())
 		for len(result) == 0 && len(pgerror.Must(observer.Host.ScanLatestGlobal(span))) == 0 {
 			time.Sleep(10 * time.Microsecond)
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/topology"
 )
@@ -18,7 +18,7 @@ func TestX2GlobalCommitAtTheStartOfAnExportIsNotKeptInPart(t *testing.T) {
 			CREATE TABLE lost (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 0)`)
 		time.Sleep(3 * time.Second)
 		group := findGroup(t, connection, "lost")
-		leader := servertest.QueryValue[kv.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'lost'")
+		leader := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'lost'")
 		client := connection
 		servertest.Execute(t, connection, "SELECT regionsql.set_region('eu-west', 'all', NULL)")
 		for isCurrent := false; !isCurrent; time.Sleep(time.Millisecond) {

@@ -7,8 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
@@ -20,19 +21,19 @@ const createTransfers = createCounters + `;
 
 const updateCounter = "UPDATE counters SET value = value + 1 WHERE region = 'eu-west'"
 
-func findGroup(t *testing.T, connection *pgx.Conn, table string) kv.GroupID {
+func findGroup(t *testing.T, connection *pgx.Conn, table string) clusterid.GroupID {
 	t.Helper()
-	return servertest.QueryValue[kv.GroupID](t, connection,
+	return servertest.QueryValue[clusterid.GroupID](t, connection,
 		"SELECT group_id FROM regionsql.ranges WHERE table_name = $1 AND home_region = 'eu-west'", table)
 }
 
-func fenceGroup(t *testing.T, cluster *servertest.Cluster, group kv.GroupID) {
+func fenceGroup(t *testing.T, cluster *servertest.Cluster, group clusterid.GroupID) {
 	t.Helper()
-	testutil.RequireNoError(t, cluster.GetServer(1).Placement().FenceGroups(t.Context(), []kv.GroupID{group}))
+	testutil.RequireNoError(t, cluster.GetServer(1).Placement().FenceGroups(t.Context(), []clusterid.GroupID{group}))
 }
 
 // stopExport makes the nodes of the other regions ignore the further entries of group, which is in eu-west.
-func stopExport(cluster *servertest.Cluster, group kv.GroupID) {
+func stopExport(cluster *servertest.Cluster, group clusterid.GroupID) {
 	for _, node := range cluster.ListNodes() {
 		if !slices.Contains(cluster.ListNodes("eu-west"), node) {
 			cluster.GetServer(node).Placement().Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
@@ -77,7 +78,7 @@ func TestS20CommitThatWaitedOutAFenceFailsAndStoresNothing(t *testing.T) {
 			outcome <- err
 		}()
 		fenceGroup(t, cluster, group)
-		setBlocked(cluster, []kv.NodeID{9}, cluster.ListNodes("us-east", "us-west"), false)
+		setBlocked(cluster, []clusterid.NodeID{9}, cluster.ListNodes("us-east", "us-west"), false)
 		testutil.ExpectError(t, <-outcome, "58R01")
 		expectTrue(t, connection, "SELECT count(*) = 0 FROM notices")
 	})
@@ -90,7 +91,7 @@ func TestS20GlobalLogRefusesAPrepareOfAFencedGroup(t *testing.T) {
 		servertest.Execute(t, connection, createTransfers)
 		fenced, surviving := findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")
 		fenceGroup(t, cluster, fenced)
-		for group, expected := range map[kv.GroupID]protocol.Status{fenced: protocol.Expired, surviving: protocol.OK} {
+		for group, expected := range map[clusterid.GroupID]protocol.Status{fenced: protocol.Expired, surviving: protocol.OK} {
 			response, err := host.Router.CallLeader(t.Context(), &protocol.CommitRequest{
 				Txn: protocol.TxnID{Gateway: 3, Start: host.Clock.Now()}, OldestPrepare: host.Clock.Now(),
 				Participants: []protocol.Participant{{Group: group, Attempt: 1}},
@@ -115,7 +116,7 @@ func TestS20ParticipantsAgreeOnACommitWithoutTheFencedGroup(t *testing.T) {
 		}
 		for id, summary := range summaries {
 			query := protocol.QueryRequest{Txn: id.Txn, Attempt: id.Attempt}
-			committedAt, _ := host.QueryRound(t.Context(), query, []kv.GroupID{fenced, surviving})
+			committedAt, _ := host.QueryRound(t.Context(), query, []clusterid.GroupID{fenced, surviving})
 			if committedAt != summary.CommittedAt {
 				t.Errorf("the query found the commit timestamp %d, expected %d", committedAt, summary.CommittedAt)
 			}
@@ -148,7 +149,7 @@ func TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime(t *testing.T) {
 		// Once the groups are fenced, a run no longer waits for their election.
 		options := acceptLoss("eu-west")
 		for options.Timeout = 10 * time.Second; ; options.Timeout += 70 * time.Millisecond {
-			_, err := cluster.Recover(t.Context(), 1+kv.NodeID(options.Timeout%3), options)
+			_, err := cluster.Recover(t.Context(), 1+clusterid.NodeID(options.Timeout%3), options)
 			if err == nil {
 				break
 			}
@@ -174,7 +175,7 @@ func TestS20FencedGroupGetsNoRequestThroughAnInformedGateway(t *testing.T) {
 		servertest.Execute(t, connection, createCounters)
 		group, informed := findGroup(t, connection, "counters"), cluster.GetServer(9).Placement()
 		time.Sleep(5 * time.Second)
-		key := kv.AppendIndexPrefix(nil, informed.Host.GetTopology().Groups[group].Partition, 1, 1)
+		key := kvkey.AppendIndexPrefix(nil, informed.Host.GetTopology().Groups[group].Partition, 1, 1)
 		routedBefore := informed.Host.Router.RouteKey(key)
 		informed.Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
 		// The refusal alone does not show this, since the query may be sent to this node's own fenced replica.

@@ -7,8 +7,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
@@ -61,10 +61,10 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 	if err := s.waitForFence(ctx, nodes, records.Fence); err != nil {
 		return err
 	}
-	if err := s.completeLogs(ctx, nodes, []kv.GroupID{kv.GlobalGroup}); err != nil {
+	if err := s.completeLogs(ctx, nodes, []clusterid.GroupID{clusterid.GlobalGroup}); err != nil {
 		return err
 	}
-	plan.Source = nodes.describeBestReplica(kv.GlobalGroup)
+	plan.Source = nodes.describeBestReplica(clusterid.GlobalGroup)
 	onFinalPlan()
 	if err := s.startGlobalLog(ctx, plan, records); err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 }
 
 func (s *Service) callGlobalStep(ctx context.Context, nodes survey, performed step, records globalRecords) error {
-	return s.callNodes(ctx, nodes, request{Step: performed, Group: kv.GlobalGroup, Global: records})
+	return s.callNodes(ctx, nodes, request{Step: performed, Group: clusterid.GlobalGroup, Global: records})
 }
 
 // waitForFence returns once each of nodes has fence on its disk.
@@ -87,8 +87,8 @@ func (s *Service) waitForFence(ctx context.Context, nodes survey, fence topology
 
 func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records globalRecords) error {
 	nodes := plan.nodes
-	source := nodes.findBestReplica(kv.GlobalGroup)
-	start := request{Step: stepStartGlobalLog, Group: kv.GlobalGroup, Global: records}
+	source := nodes.findBestReplica(clusterid.GlobalGroup)
+	start := request{Step: stepStartGlobalLog, Group: clusterid.GlobalGroup, Global: records}
 	view, err := s.mergeTopologies(ctx, nodes)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 	if err := s.callNodes(ctx, survey{source}, start); err != nil {
 		return err
 	}
-	if replica := source.Replicas[kv.GlobalGroup]; replica.Flushed <= replica.Closed {
+	if replica := source.Replicas[clusterid.GlobalGroup]; replica.Flushed <= replica.Closed {
 		return nil
 	}
 	// The source has restarted, and has rows of entries that no log has any more. Only a snapshot passes those on.
@@ -116,7 +116,7 @@ func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records glo
 	if err != nil {
 		return err
 	}
-	lift := request{Step: stepLiftGlobalFence, Group: kv.GlobalGroup, Global: records}
+	lift := request{Step: stepLiftGlobalFence, Group: clusterid.GlobalGroup, Global: records}
 	lift.Topology = codec.Append(nil, view)
 	if err := s.callNodes(ctx, fenced, lift); err != nil {
 		return err
@@ -156,9 +156,9 @@ func (s *Service) mergeTopologies(ctx context.Context, nodes survey) (*topology.
 
 func (s *Service) haveVotersJoined(ctx context.Context) bool {
 	reports := s.CollectReports(ctx)
-	leader := reports.FindLeader(kv.GlobalGroup)
-	listed := slices.Sorted(slices.Values(s.Registry.Get().Groups[kv.GlobalGroup].Voters))
-	return leader != 0 && slices.Equal(reports[leader].FindReplica(kv.GlobalGroup).Voters, listed)
+	leader := reports.FindLeader(clusterid.GlobalGroup)
+	listed := slices.Sorted(slices.Values(s.Registry.Get().Groups[clusterid.GlobalGroup].Voters))
+	return leader != 0 && slices.Equal(reports[leader].FindReplica(clusterid.GlobalGroup).Voters, listed)
 }
 
 func (s *Service) performGlobalStep(incoming *request) error {

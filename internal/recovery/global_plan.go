@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -19,21 +19,21 @@ type GlobalPlan struct {
 	// Source has no Node if the group has a leader.
 	Source
 	// ExcludedNodes can rejoin only with an empty disk.
-	ExcludedNodes []kv.NodeID
+	ExcludedNodes []clusterid.NodeID
 	// UnnamedRegions have no reachable node, and are not among the destroyed ones.
-	UnnamedRegions []kv.RegionID
+	UnnamedRegions []clusterid.RegionID
 	// IntactRegions have only reachable nodes, and are among the destroyed ones.
-	IntactRegions []kv.RegionID
+	IntactRegions []clusterid.RegionID
 	// DoubtfulRegions have both reachable and excluded nodes, and writes for which the latter may have used lost entries.
-	DoubtfulRegions []kv.RegionID
+	DoubtfulRegions []clusterid.RegionID
 
 	nodes            survey
-	destroyedRegions []kv.RegionID
+	destroyedRegions []clusterid.RegionID
 }
 
 // PlanGlobal changes nothing.
-func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []kv.RegionID) (*GlobalPlan, error) {
-	nodes, lost, err := s.surveyUntilLed(ctx, []kv.GroupID{kv.GlobalGroup})
+func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []clusterid.RegionID) (*GlobalPlan, error) {
+	nodes, lost, err := s.surveyUntilLed(ctx, []clusterid.GroupID{clusterid.GlobalGroup})
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []kv.RegionID
 	}
 	plan := &GlobalPlan{ExcludedNodes: s.listAbsent(nodes), nodes: nodes, destroyedRegions: destroyedRegions}
 	if len(lost) > 0 || !nodes.findNewestRecords().Fence.IsLifted() {
-		if plan.Source = nodes.describeBestReplica(kv.GlobalGroup); plan.Node == 0 {
+		if plan.Source = nodes.describeBestReplica(clusterid.GlobalGroup); plan.Node == 0 {
 			return nil, errors.New("no reachable node has a copy of the global group; restore a backup")
 		}
 		plan.classifyRegions(s.Registry.Get())
@@ -53,7 +53,7 @@ func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []kv.RegionID
 // classifyRegions relies on X4: a reachable node has used no entry that the source lacks.
 func (p *GlobalPlan) classifyRegions(view *topology.Topology) {
 	for _, region := range view.ListRegions() {
-		isInRegion := func(node kv.NodeID) bool { return view.Nodes[node].Region == region }
+		isInRegion := func(node clusterid.NodeID) bool { return view.Nodes[node].Region == region }
 		isReachable, isDestroyed := slices.ContainsFunc(p.nodes.listIDs(), isInRegion), slices.Contains(p.destroyedRegions, region)
 		switch isIntact := !slices.ContainsFunc(p.ExcludedNodes, isInRegion); {
 		case isIntact && isReachable && isDestroyed:
@@ -69,13 +69,13 @@ func (p *GlobalPlan) classifyRegions(view *topology.Topology) {
 
 // listDestroyedGroups returns the groups of the destroyed regions, and those of them that have a quorum. Without a fence,
 // those would accept commits that their region's recovery discards.
-func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, running []kv.GroupID) {
+func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, running []clusterid.GroupID) {
 	for _, group := range view.ListGroups() {
 		if !slices.Contains(p.destroyedRegions, group.Partition.Home) {
 			continue
 		}
 		destroyed = append(destroyed, group.ID)
-		if group.HasQuorum(func(node kv.NodeID) bool { return p.nodes.findNode(node) != nil }) {
+		if group.HasQuorum(func(node clusterid.NodeID) bool { return p.nodes.findNode(node) != nil }) {
 			running = append(running, group.ID)
 		}
 	}
@@ -83,7 +83,7 @@ func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, ru
 }
 
 // findLastWrite returns a timestamp at or above every write in the surviving logs of region.
-func (nodes survey) findLastWrite(view *topology.Topology, region kv.RegionID) (last hlc.Timestamp) {
+func (nodes survey) findLastWrite(view *topology.Topology, region clusterid.RegionID) (last hlc.Timestamp) {
 	for _, group := range listGroups(view, region, false) {
 		if !nodes.hasLeader(group, hlc.MaxTimestamp) && nodes.hasUnappliedEntries(group) {
 			return hlc.MaxTimestamp
@@ -96,7 +96,7 @@ func (nodes survey) findLastWrite(view *topology.Topology, region kv.RegionID) (
 }
 
 // hasUnappliedEntries reports whether a voter or a witness of group has an entry that no replica has applied.
-func (nodes survey) hasUnappliedEntries(group kv.GroupID) bool {
+func (nodes survey) hasUnappliedEntries(group clusterid.GroupID) bool {
 	var lastIndex, appliedIndex uint64
 	for _, node := range nodes {
 		lastIndex = max(lastIndex, node.Replicas[group].LastIndex, node.Logs[group].GetLastRange().LastIndex)

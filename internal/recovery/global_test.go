@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/storage"
 	"regionsql/internal/testutil"
@@ -92,13 +92,13 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 
 func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		connection, survivors := cluster.Connect(1), []kv.NodeID{6, 9}
+		connection, survivors := cluster.Connect(1), []clusterid.NodeID{6, 9}
 		servertest.Execute(t, connection, createPrices)
 		// Node 9 saves its store once that has further rows than that of node 6, and the same checkpoint.
 		// With different checkpoints, one would fetch a snapshot from the other after the restart.
 		behind, ahead := cluster.GetServer(6).Placement().Host.Engine, cluster.GetServer(9).Placement().Host.Engine
 		getState := func(engine *storage.Engine) storage.State {
-			return pgerror.Must(engine.Group(kv.GlobalGroup).LoadState())
+			return pgerror.Must(engine.Group(clusterid.GlobalGroup).LoadState())
 		}
 		// Row n has committed by commitBounds[n-1].
 		commitBounds := []hlc.Timestamp{0}
@@ -137,7 +137,7 @@ func TestS21VotersNeverResumeTheOldLog(t *testing.T) {
 		servertest.Execute(t, connection, createPrices)
 		now := cluster.GetServer(1).Placement().Host.Clock.Now()
 		for version, lineage := range []hlc.Timestamp{0, now} {
-			fence := &topology.GroupFence{Group: kv.GlobalGroup, Version: uint64(version), Time: now, Lineage: lineage}
+			fence := &topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(version), Time: now, Lineage: lineage}
 			for _, node := range cluster.ListNodes() {
 				cluster.GetServer(node).Placement().Registry.Merge(fence)
 			}

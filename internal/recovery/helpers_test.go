@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -38,7 +38,7 @@ func expectRefusal(t *testing.T, connection *pgx.Conn, statement, expected strin
 }
 
 // waitUntilJoined does not wait for readiness, which a node lacks while its groups have no quorum.
-func waitUntilJoined(t *testing.T, cluster *servertest.Cluster, ids ...kv.NodeID) {
+func waitUntilJoined(t *testing.T, cluster *servertest.Cluster, ids ...clusterid.NodeID) {
 	t.Helper()
 	for _, id := range ids {
 		servertest.WaitUntil(t, time.Minute, func() error {
@@ -50,7 +50,7 @@ func waitUntilJoined(t *testing.T, cluster *servertest.Cluster, ids ...kv.NodeID
 	}
 }
 
-func wipeAndRestart(t *testing.T, cluster *servertest.Cluster, ids ...kv.NodeID) {
+func wipeAndRestart(t *testing.T, cluster *servertest.Cluster, ids ...clusterid.NodeID) {
 	t.Helper()
 	for _, id := range ids {
 		cluster.Wipe(id)
@@ -60,7 +60,7 @@ func wipeAndRestart(t *testing.T, cluster *servertest.Cluster, ids ...kv.NodeID)
 }
 
 // requireOutput runs a recovery through node, whose output must match each of patterns.
-func requireOutput(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, options servertest.RecoverOptions,
+func requireOutput(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, options servertest.RecoverOptions,
 	patterns ...string) {
 	t.Helper()
 	options.Timeout = 2 * time.Minute
@@ -92,7 +92,7 @@ func takeBackup(t *testing.T, connection *pgx.Conn, options string) []byte {
 	return data.Bytes()
 }
 
-func setBlocked(cluster *servertest.Cluster, first, second []kv.NodeID, isBlocked bool) {
+func setBlocked(cluster *servertest.Cluster, first, second []clusterid.NodeID, isBlocked bool) {
 	for _, a := range first {
 		for _, b := range second {
 			cluster.Network.SetBlocked(servertest.GetHost(a), servertest.GetHost(b), isBlocked)
@@ -106,16 +106,16 @@ func acceptPartial(name string) servertest.RecoverOptions {
 }
 
 // destroyOthers recovers the global group without the regions of all nodes but survivors.
-func destroyOthers(cluster *servertest.Cluster, survivors ...kv.NodeID) servertest.RecoverOptions {
+func destroyOthers(cluster *servertest.Cluster, survivors ...clusterid.NodeID) servertest.RecoverOptions {
 	options := acceptLoss("global")
 	options.DestroyedRegions = slices.DeleteFunc(slices.Clone(cluster.Regions), func(region string) bool {
-		return slices.ContainsFunc(cluster.ListNodes(region), func(node kv.NodeID) bool { return slices.Contains(survivors, node) })
+		return slices.ContainsFunc(cluster.ListNodes(region), func(node clusterid.NodeID) bool { return slices.Contains(survivors, node) })
 	})
 	return options
 }
 
 // requireRefusal is requireOutput for a recovery that must be refused, and fence nothing.
-func requireRefusal(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, options servertest.RecoverOptions,
+func requireRefusal(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, options servertest.RecoverOptions,
 	patterns ...string) {
 	t.Helper()
 	registry := cluster.GetServer(node).Placement().Registry
@@ -133,7 +133,7 @@ func requireRefusal(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, o
 }
 
 // killBeforeHeal keeps the blocked messages of lost from arriving after the heal.
-func killBeforeHeal(cluster *servertest.Cluster, lost ...kv.NodeID) {
+func killBeforeHeal(cluster *servertest.Cluster, lost ...clusterid.NodeID) {
 	cluster.Kill(lost...)
 	for _, node := range cluster.ListNodes() {
 		cluster.Network.ResetConnections(servertest.GetHost(node))

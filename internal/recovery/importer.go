@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
@@ -14,7 +15,7 @@ import (
 type Importer struct {
 	service *Service
 	plan    *RegionPlan
-	moves   map[kv.GroupID]topology.Move
+	moves   map[clusterid.GroupID]topology.Move
 	// replacedAt holds the arguments of ReplaceIndex.
 	replacedAt map[string]hlc.Timestamp
 }

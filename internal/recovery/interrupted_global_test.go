@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -15,7 +15,7 @@ import (
 func restoreGlobalQuorum(t *testing.T, cluster *servertest.Cluster) {
 	t.Helper()
 	service := cluster.GetServer(3).GetRecoveryService()
-	plan, err := service.PlanGlobal(t.Context(), []kv.RegionID{1, 2})
+	plan, err := service.PlanGlobal(t.Context(), []clusterid.RegionID{1, 2})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, service.RecoverGlobal(t.Context(), plan, func() {}))
 }

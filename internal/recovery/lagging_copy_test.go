@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -25,19 +25,19 @@ const (
 
 var twoRegions = []string{"us-east", "eu-west"}
 
-var smallTransactions = servertest.Options{Regions: twoRegions, Configure: func(_ kv.NodeID, config *server.Config) {
+var smallTransactions = servertest.Options{Regions: twoRegions, Configure: func(_ clusterid.NodeID, config *server.Config) {
 	config.TransactionMemoryBytes = 64 << 10
 }}
 
 // listLedgerNodes returns column, of regionsql.ranges, for table.
-func listLedgerNodes(t *testing.T, connection *pgx.Conn, table, column string) []kv.NodeID {
+func listLedgerNodes(t *testing.T, connection *pgx.Conn, table, column string) []clusterid.NodeID {
 	t.Helper()
-	return servertest.QueryValue[[]kv.NodeID](t, connection,
+	return servertest.QueryValue[[]clusterid.NodeID](t, connection,
 		"SELECT "+column+" FROM regionsql.ranges WHERE table_name = $1", table)
 }
 
 // startLedger commits entry 0, and returns a connection to eu-west and the only read replica of debits.
-func startLedger(t *testing.T, cluster *servertest.Cluster) (*pgx.Conn, kv.NodeID) {
+func startLedger(t *testing.T, cluster *servertest.Cluster) (*pgx.Conn, clusterid.NodeID) {
 	t.Helper()
 	connection := cluster.Connect(cluster.ListNodes("eu-west")[0])
 	servertest.Execute(t, connection, createLedger)
@@ -46,7 +46,7 @@ func startLedger(t *testing.T, cluster *servertest.Cluster) (*pgx.Conn, kv.NodeI
 	return connection, listLedgerNodes(t, connection, "debits", "read_replicas")[0]
 }
 
-func stopCleanly(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) {
+func stopCleanly(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) {
 	cluster.GetServer(node).Drain(t.Context())
 	cluster.GetServer(node).RecordStop()
 	cluster.Kill(node)
@@ -54,9 +54,9 @@ func stopCleanly(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) {
 
 // The only replica of debits outside its region lacks every commit but the first.
 func TestS20LaggingStandbyLosesNoCommit(t *testing.T) {
-	for name, stopStandby := range map[string]func(*testing.T, *servertest.Cluster, kv.NodeID){
-		"isolated": func(_ *testing.T, cluster *servertest.Cluster, node kv.NodeID) { cluster.Isolate(node) },
-		"crashed":  func(_ *testing.T, cluster *servertest.Cluster, node kv.NodeID) { cluster.Kill(node) },
+	for name, stopStandby := range map[string]func(*testing.T, *servertest.Cluster, clusterid.NodeID){
+		"isolated": func(_ *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) { cluster.Isolate(node) },
+		"crashed":  func(_ *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) { cluster.Kill(node) },
 		"stopped":  stopCleanly,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +91,7 @@ func TestS20GroupWhoseStandbyNeverHadRowsIsReplayedFromItsWitnesses(t *testing.T
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(3)
 		servertest.Execute(t, connection, createLedger+"; ALTER TABLE credits ADD amount int NOT NULL DEFAULT 0")
-		for _, node := range []kv.NodeID{1, 2} {
+		for _, node := range []clusterid.NodeID{1, 2} {
 			cluster.GetServer(node).Placement().Host.RemoveReplica(findGroup(t, connection, "credits"))
 		}
 		servertest.Execute(t, connection, "INSERT INTO credits SELECT -id, repeat('x', 50000) FROM generate_series(1, 100) id")
@@ -136,7 +136,7 @@ func TestS20RewriteThatTheStandbyLacksIsKept(t *testing.T) {
 // Entry 1 is acknowledged, and lost, while the clocks of eu-west are ahead of the client's.
 func TestS20PrintedTimestampPrecedesTheAcknowledgementOfALostCommit(t *testing.T) {
 	options := servertest.Options{Regions: twoRegions, MaxClockOffset: 500 * time.Millisecond}
-	options.Configure = func(_ kv.NodeID, config *server.Config) {
+	options.Configure = func(_ clusterid.NodeID, config *server.Config) {
 		if config.Region == "eu-west" {
 			config.Clock.SetSkew(400 * time.Millisecond)
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -24,14 +24,14 @@ const (
 
 // runWithOneCopy runs test on the regions us-east (nodes 1 to 4) and eu-west (5 to 8). The only read replica of orders
 // is on copyNode.
-func runWithOneCopy(t *testing.T, test func(_ *testing.T, _ *servertest.Cluster, copyNode, gateway kv.NodeID)) {
+func runWithOneCopy(t *testing.T, test func(_ *testing.T, _ *servertest.Cluster, copyNode, gateway clusterid.NodeID)) {
 	options := servertest.Options{Regions: []string{"us-east", "eu-west"}, NodesPerRegion: 4,
-		Configure: func(_ kv.NodeID, config *server.Config) { config.Placement.DeadNodeTimeout = 20 * time.Second }}
+		Configure: func(_ clusterid.NodeID, config *server.Config) { config.Placement.DeadNodeTimeout = 20 * time.Second }}
 	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, createOrders)
 		time.Sleep(5 * time.Second)
-		copyNode := servertest.QueryValue[kv.NodeID](t, connection, "SELECT read_replicas[1] FROM regionsql.ranges")
+		copyNode := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT read_replicas[1] FROM regionsql.ranges")
 		test(t, cluster, copyNode, copyNode%4+1)
 	})
 }
@@ -40,7 +40,7 @@ func runWithOneCopy(t *testing.T, test func(_ *testing.T, _ *servertest.Cluster,
 func TestS20DecommissionWaitsForTheRecoveryOfItsLastCopy(t *testing.T) {
 	for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
-			runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+			runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway clusterid.NodeID) {
 				wipeAndRestart(t, cluster, 5, 6, 7, 8)
 				time.Sleep(delay)
 				testutil.RequireNoError(t,
@@ -57,7 +57,7 @@ func TestS20DecommissionWaitsForTheRecoveryOfItsLastCopy(t *testing.T) {
 }
 
 func TestS20DeadNodeKeepsTheLastCopy(t *testing.T) {
-	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway clusterid.NodeID) {
 		wipeAndRestart(t, cluster, 5, 6, 7, 8)
 		time.Sleep(10 * time.Second)
 		cluster.Kill(copyNode)
@@ -87,7 +87,7 @@ func (f lowSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestS20LowDiskSpaceKeepsTheLastCopy(t *testing.T) {
 	var isLow atomic.Bool
 	options := servertest.Options{NodesPerRegion: 1,
-		Configure: func(_ kv.NodeID, config *server.Config) { config.FS = lowSpaceFS{config.FS, &isLow} }}
+		Configure: func(_ clusterid.NodeID, config *server.Config) { config.FS = lowSpaceFS{config.FS, &isLow} }}
 	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, createOrders)
@@ -108,7 +108,7 @@ func TestS20WitnessesCompleteAnOutdatedCopy(t *testing.T) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, createOrders)
 		time.Sleep(2 * time.Second)
-		copyNodes := servertest.QueryValue[[]kv.NodeID](t, connection, "SELECT read_replicas FROM regionsql.ranges")
+		copyNodes := servertest.QueryValue[[]clusterid.NodeID](t, connection, "SELECT read_replicas FROM regionsql.ranges")
 		cluster.Isolate(copyNodes[0])
 		time.Sleep(10 * time.Second)
 		servertest.Execute(t, connection, "INSERT INTO orders VALUES (0, 0)")
@@ -123,13 +123,13 @@ func TestS20WitnessesCompleteAnOutdatedCopy(t *testing.T) {
 }
 
 func TestS20RowsSurviveASecondLossJustAfterTheRecovery(t *testing.T) {
-	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, _, gateway kv.NodeID) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, _, gateway clusterid.NodeID) {
 		connection, registry := cluster.Connect(gateway), cluster.GetServer(gateway).Placement().Registry
 		group := findGroup(t, connection, "orders")
 		voters := registry.Get().Groups[group].Voters
 		wipeAndRestart(t, cluster, voters[1:]...)
 		// The read replica of the new group lags for 5 s.
-		lagging := make(chan kv.NodeID, 1)
+		lagging := make(chan clusterid.NodeID, 1)
 		go func() {
 			for registry.Get().Groups[group+1] == nil {
 				if ctxtime.Sleep(t.Context(), 10*time.Millisecond) != nil {
@@ -173,14 +173,14 @@ func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
 		connection := cluster.Connect(7)
 		servertest.Execute(t, connection, createOrders)
 		time.Sleep(5 * time.Second)
-		copyNode := servertest.QueryValue[kv.NodeID](t, connection,
+		copyNode := servertest.QueryValue[clusterid.NodeID](t, connection,
 			"SELECT min(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'orders'")
 		cluster.Kill(copyNode)
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
 		expectRefusal(t, connection, dropRegion, "may still complete")
 		// The wait continues if the current replica stops.
-		currentNode := servertest.QueryValue[kv.NodeID](t, connection,
+		currentNode := servertest.QueryValue[clusterid.NodeID](t, connection,
 			"SELECT max(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'orders'")
 		servertest.Execute(t, connection, "SET statement_timeout = '15s'")
 		time.AfterFunc(7*time.Second, func() { cluster.Kill(currentNode) })

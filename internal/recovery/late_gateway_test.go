@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
@@ -31,7 +32,7 @@ type manualGateway struct {
 	t       *testing.T
 	cluster *servertest.Cluster
 	txn     protocol.TxnID
-	groups  []kv.GroupID
+	groups  []clusterid.GroupID
 	keys    [][]byte
 	// commitTimestamp is the highest prepare timestamp.
 	commitTimestamp hlc.Timestamp
@@ -44,7 +45,7 @@ func newManualGateway(t *testing.T, cluster *servertest.Cluster) *manualGateway 
 		CREATE TABLE surviving (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3)`)
 	for i, name := range []string{"first", "surviving"} {
 		servertest.Execute(t, connection, "INSERT INTO "+name+" VALUES (1)")
-		group := servertest.QueryValue[kv.GroupID](t, connection,
+		group := servertest.QueryValue[clusterid.GroupID](t, connection,
 			"SELECT group_id FROM regionsql.ranges WHERE table_name = $1", name)
 		home := host.GetTopology().Groups[group].Partition.Home
 		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(1), new(schema.Cache), home).ListTables(t.Context())
@@ -62,7 +63,7 @@ func (g *manualGateway) prepareDeletion(table int, request protocol.PrepareReque
 	g.t.Helper()
 	request.Group, request.Txn, request.Attempt = g.groups[table], g.txn, 1
 	request.ValidThrough = g.txn.Start.Add(prepareTimeout)
-	request.Writes = []protocol.Write{{Key: g.keys[table], Changed: kv.AllColumns}}
+	request.Writes = []protocol.Write{{Key: g.keys[table], Changed: kvrow.AllColumns}}
 	response, err := g.cluster.GetServer(1).Placement().Host.Router.CallLeader(g.t.Context(), &request)
 	if err != nil || response.Status != protocol.OK {
 		g.t.Fatalf("the deletion in group %d returned %+v and %v", request.Group, response, err)
@@ -73,7 +74,7 @@ func (g *manualGateway) prepareDeletion(table int, request protocol.PrepareReque
 // prepareParallel prepares tables for an attempt of lostTable and survivingTable.
 func (g *manualGateway) prepareParallel(tables ...int) {
 	g.t.Helper()
-	participants := []kv.GroupID{g.groups[lostTable], g.groups[survivingTable]}
+	participants := []clusterid.GroupID{g.groups[lostTable], g.groups[survivingTable]}
 	for _, table := range tables {
 		g.prepareDeletion(table, protocol.PrepareRequest{Mode: protocol.Parallel, Participants: participants})
 	}

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 const lineageCheckInterval = time.Second
@@ -21,7 +21,7 @@ const lineageCheckInterval = time.Second
 func (s *Service) WatchLineage(ctx context.Context) error {
 	checks, ctx := errgroup.WithContext(ctx)
 	var runningChecks sync.Map
-	startCheck := func(node kv.NodeID) {
+	startCheck := func(node clusterid.NodeID) {
 		if _, isRunning := runningChecks.LoadOrStore(node, true); !isRunning && node != s.Host.Node {
 			checks.Go(func() error {
 				defer runningChecks.Delete(node)
@@ -29,7 +29,7 @@ func (s *Service) WatchLineage(ctx context.Context) error {
 			})
 		}
 	}
-	for _, voter := range s.Registry.Get().Groups[kv.GlobalGroup].Voters {
+	for _, voter := range s.Registry.Get().Groups[clusterid.GlobalGroup].Voters {
 		startCheck(voter)
 	}
 	for {
@@ -44,7 +44,7 @@ func (s *Service) WatchLineage(ctx context.Context) error {
 	}
 }
 
-func (s *Service) checkLineage(ctx context.Context, node kv.NodeID) error {
+func (s *Service) checkLineage(ctx context.Context, node clusterid.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	result, err := s.callNode(ctx, &nodeState{ID: node}, request{Step: stepDescribeFence})
@@ -58,7 +58,7 @@ func (s *Service) checkLineage(ctx context.Context, node kv.NodeID) error {
 }
 
 // NewExclusionError says that node did not take part in the recovery of the global group at fenceTime.
-func NewExclusionError(node kv.NodeID, fenceTime hlc.Timestamp) error {
+func NewExclusionError(node clusterid.NodeID, fenceTime hlc.Timestamp) error {
 	return fmt.Errorf("node %d missed the recovery of the global group at %s; start it with an empty data directory",
 		node, fenceTime.Time().Format(time.RFC3339))
 }

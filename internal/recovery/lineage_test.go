@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
 
-func expectExcluded(t *testing.T, cluster *servertest.Cluster, nodes ...kv.NodeID) {
+func expectExcluded(t *testing.T, cluster *servertest.Cluster, nodes ...clusterid.NodeID) {
 	t.Helper()
 	for _, node := range nodes {
 		testutil.ExpectError(t, cluster.KillAndGetError(node), "missed the recovery")
@@ -51,7 +51,7 @@ func TestS21OldMajorityStopsOnceItReachesTheRecoveredCluster(t *testing.T) {
 func TestS21SurvivorsShareTheTopologyOfLostEntries(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
 		cluster.Kill(1, 2, 3, 4)
-		cluster.GetServer(6).Placement().Registry.Merge(&topology.Group{ID: kv.GlobalGroup + 1, Version: 2})
+		cluster.GetServer(6).Placement().Registry.Merge(&topology.Group{ID: clusterid.GlobalGroup + 1, Version: 2})
 		requireOutput(t, cluster, 5, destroyOthers(cluster, 5), "Recovered")
 		servertest.Execute(t, cluster.Connect(5), createOrders)
 		expectTrue(t, cluster.Connect(6), hasAllOrders)
@@ -61,7 +61,7 @@ func TestS21SurvivorsShareTheTopologyOfLostEntries(t *testing.T) {
 // A recovery that has not lifted its fence stops no node.
 func TestS21NodesWithDifferentFencesExchangeNoMessage(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Time: 1})
+		cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, Time: 1})
 		time.Sleep(5 * time.Second)
 		if reports := cluster.GetServer(1).Placement().CollectReports(t.Context()); len(reports) != 2 {
 			t.Errorf("node 1 reaches %d nodes, expected only itself and node 2", len(reports))

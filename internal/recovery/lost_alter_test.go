@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -32,7 +32,7 @@ func TestS21ValueOfALostWideningIsNotTruncated(t *testing.T) {
 		loseGlobalEntries(t, cluster, widen,
 			"INSERT INTO items VALUES (1, -32769, 5000000000), (2, -32768, 2147483647)")
 		recoverPartially(t, cluster, "violate a constraint: 2")
-		for _, node := range []kv.NodeID{1, 3} {
+		for _, node := range []clusterid.NodeID{1, 3} {
 			connection := cluster.Connect(node)
 			for _, query := range []string{
 				"SELECT a FROM items WHERE id = 1", "SELECT b FROM items WHERE id = 1", "SELECT ARRAY[b] FROM items WHERE id = 1",

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -28,10 +29,10 @@ func loseGlobalEntries(t *testing.T, cluster *servertest.Cluster, statements ...
 }
 
 // stopGlobalReplica uses a fence without a Time, which does not separate node from the others.
-func stopGlobalReplica(cluster *servertest.Cluster, node kv.NodeID) (resume func()) {
+func stopGlobalReplica(cluster *servertest.Cluster, node clusterid.NodeID) (resume func()) {
 	registry := cluster.GetServer(node).Placement().Registry
-	registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Lineage: 1})
-	return func() { registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 2}) }
+	registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, Lineage: 1})
+	return func() { registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 2}) }
 }
 
 func TestS21DestroyedRegionKeepsNothingThatUsedALostEntry(t *testing.T) {
@@ -61,7 +62,7 @@ func TestX4RestartedSurvivorsKeepTheSchemaOfTheirRows(t *testing.T) {
 		servertest.Execute(t, connection, `CREATE TYPE state AS ENUM ('new');
 			CREATE TABLE orders (id int PRIMARY KEY, total int, state state) WITH (home_region = 'eu-west');
 			CREATE INDEX totals ON orders (total)`)
-		survivors := servertest.QueryValue[[]kv.NodeID](t, connection,
+		survivors := servertest.QueryValue[[]clusterid.NodeID](t, connection,
 			"SELECT array_agg(node_id ORDER BY node_id DESC) FROM regionsql.replicas WHERE group_id = 1 AND role = 'read_replica'")
 		for _, statement := range []string{
 			"DROP INDEX totals", "ALTER TYPE state ADD VALUE 'cancelled'", "INSERT INTO orders VALUES (2, 20, 'cancelled')",
@@ -80,7 +81,7 @@ func TestX4RestartedSurvivorsKeepTheSchemaOfTheirRows(t *testing.T) {
 
 // Only the read replicas in eu-west remain of some groups. Each commit of the topology exceeds the memory of a transaction.
 func TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion(t *testing.T) {
-	options := servertest.Options{NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) {
+	options := servertest.Options{NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) {
 		config.TransactionMemoryBytes = 400
 	}}
 	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
@@ -127,9 +128,9 @@ func TestS21LossOfAMajorityUnderLoadKeepsNoCommitInPart(t *testing.T) {
 		servertest.Execute(t, cluster.Connect(1), `CREATE TABLE east (id int PRIMARY KEY);
 			CREATE TABLE west (id int PRIMARY KEY) WITH (home_region = 'us-west');
 			CREATE TABLE catalog (id int PRIMARY KEY) WITH (locality = 'global')`)
-		stopClients := startInserts(t, cluster, []kv.NodeID{2}, "west", "east", "catalog")
+		stopClients := startInserts(t, cluster, []clusterid.NodeID{2}, "west", "east", "catalog")
 		time.Sleep(2 * time.Second)
-		setBlocked(cluster, []kv.NodeID{1}, []kv.NodeID{3}, true)
+		setBlocked(cluster, []clusterid.NodeID{1}, []clusterid.NodeID{3}, true)
 		time.Sleep(450 * time.Millisecond)
 		killBeforeHeal(cluster, 1, 2)
 		stopClients()

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/recovery"
 	"regionsql/internal/server/servertest"
@@ -46,8 +46,8 @@ func TestS20StepAtTheTimestampOfAnotherNodesStepIsApplied(t *testing.T) {
 }
 
 // createLocalReplacements fences the groups of the region of service, and creates their replacements on nodes.
-func createLocalReplacements(t *testing.T, service *recovery.Service, nodes []kv.NodeID) map[kv.GroupID]topology.Move {
-	var groups []kv.GroupID
+func createLocalReplacements(t *testing.T, service *recovery.Service, nodes []clusterid.NodeID) map[clusterid.GroupID]topology.Move {
+	var groups []clusterid.GroupID
 	for _, group := range service.Registry.Get().ListGroups() {
 		if group.Partition.Home == service.Host.Region {
 			groups = append(groups, group.ID)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -89,11 +89,11 @@ func TestGroupWhoseLeaderIsUnreachableHasItsQuorum(t *testing.T) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, createPrices+";"+createCounters)
 		time.Sleep(10 * time.Second)
-		leader := servertest.QueryValue[kv.NodeID](t, connection,
+		leader := servertest.QueryValue[clusterid.NodeID](t, connection,
 			"SELECT leader_node_id FROM regionsql.ranges WHERE home_region = 'eu-west'")
-		setBlocked(cluster, []kv.NodeID{6}, []kv.NodeID{leader}, true)
+		setBlocked(cluster, []clusterid.NodeID{6}, []clusterid.NodeID{leader}, true)
 		requireOutput(t, cluster, 6, acceptLoss("eu-west"), "has its quorum")
-		setBlocked(cluster, []kv.NodeID{6}, cluster.ListNodes("us-east"), true)
+		setBlocked(cluster, []clusterid.NodeID{6}, cluster.ListNodes("us-east"), true)
 		requireOutput(t, cluster, 6, acceptLoss("global"), "has its quorum")
 		expectTrue(t, connection, "UPDATE prices SET price = 11 RETURNING true")
 	})

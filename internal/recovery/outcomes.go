@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
 )
@@ -24,7 +24,7 @@ type sourceState struct {
 }
 
 // sourceSet has an element for each group of a recovery. That of a group without a source is empty.
-type sourceSet map[kv.GroupID]sourceState
+type sourceSet map[clusterid.GroupID]sourceState
 
 // listSummaries iterates over the local attempts of all sources.
 func (sources sourceSet) listSummaries(yield func(regional.AttemptID, regional.AttemptSummary) bool) {
@@ -37,14 +37,14 @@ func (sources sourceSet) listSummaries(yield func(regional.AttemptID, regional.A
 	}
 }
 
-func (sources sourceSet) isSurviving(group kv.GroupID) bool {
+func (sources sourceSet) isSurviving(group clusterid.GroupID) bool {
 	_, isLost := sources[group]
 	return !isLost
 }
 
 // findLostPrepareTimestamp returns the highest timestamp at which the lost ones of participants have prepared attempt
 // id. It returns zero if the source of one lacks the prepare, or has aborted it.
-func (sources sourceSet) findLostPrepareTimestamp(id regional.AttemptID, participants []kv.GroupID) (latest hlc.Timestamp) {
+func (sources sourceSet) findLostPrepareTimestamp(id regional.AttemptID, participants []clusterid.GroupID) (latest hlc.Timestamp) {
 	for _, group := range slices.DeleteFunc(slices.Clone(participants), sources.isSurviving) {
 		summary := sources[group].Summaries[id]
 		if summary.PreparedAt == 0 || summary.IsAborted {
@@ -64,7 +64,7 @@ func (sources sourceSet) decideCommits(known attemptSummaries) regional.Outcomes
 			committedAt = sources.findLostPrepareTimestamp(id, summary.Participants)
 		}
 		// An excluded group can know of a later commit, and so can the checkpoint of a participant without writes.
-		endsEarlier := func(group kv.GroupID) bool {
+		endsEarlier := func(group clusterid.GroupID) bool {
 			return sources[group].isExact && sources[group].loggedThrough < committedAt
 		}
 		if committedAt != 0 && !slices.ContainsFunc(summary.Participants, endsEarlier) {
@@ -76,9 +76,9 @@ func (sources sourceSet) decideCommits(known attemptSummaries) regional.Outcomes
 
 // getCompleteThrough returns the timestamp through which group has every commit, once only the attempts of commits have
 // committed. Any other may have been acknowledged, unless exact sources show that it lies above their timestamp.
-func (sources sourceSet) getCompleteThrough(group kv.GroupID, commits regional.Outcomes) hlc.Timestamp {
+func (sources sourceSet) getCompleteThrough(group clusterid.GroupID, commits regional.Outcomes) hlc.Timestamp {
 	through := sources[group].loggedThrough
-	isInexact := func(participant kv.GroupID) bool { return !sources[participant].isExact }
+	isInexact := func(participant clusterid.GroupID) bool { return !sources[participant].isExact }
 	for id, summary := range sources[group].Summaries {
 		mayBeAcknowledged := summary.MayLackRecord || slices.ContainsFunc(summary.Participants, isInexact)
 		if summary.CommittedAt == 0 && commits[id] == 0 && mayBeAcknowledged {
@@ -91,18 +91,18 @@ func (sources sourceSet) getCompleteThrough(group kv.GroupID, commits regional.O
 // PartialCommit is a local commit that one group has applied, and that the source of another lacks.
 type PartialCommit struct {
 	regional.AttemptSummary
-	LackingGroup kv.GroupID
+	LackingGroup clusterid.GroupID
 }
 
 // findPartialCommits returns those of known that a source lacks, in timestamp order.
 func (sources sourceSet) findPartialCommits(known attemptSummaries) (partial []PartialCommit) {
 	for id, commit := range known {
-		index := slices.IndexFunc(commit.Participants, func(group kv.GroupID) bool {
+		index := slices.IndexFunc(commit.Participants, func(group clusterid.GroupID) bool {
 			_, hasAttempt := sources[group].Summaries[id]
 			return !sources.isSurviving(group) && !hasAttempt && commit.CommittedAt > sources[group].loggedThrough
 		})
 		// Exact sources omit a later commit, except for the checkpoint of a participant without writes.
-		isInexact := func(group kv.GroupID) bool { return !sources[group].isExact }
+		isInexact := func(group clusterid.GroupID) bool { return !sources[group].isExact }
 		if index >= 0 && slices.ContainsFunc(commit.Participants, isInexact) {
 			partial = append(partial, PartialCommit{commit, commit.Participants[index]})
 		}

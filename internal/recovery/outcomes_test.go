@@ -5,11 +5,12 @@ import (
 	"reflect"
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -19,7 +20,7 @@ func makeAttemptID(number hlc.Timestamp) regional.AttemptID {
 }
 
 func TestS20AttemptCommitsIfKnownToOrPreparedEverywhere(t *testing.T) {
-	both, withSurvivor := []kv.GroupID{2, 3}, []kv.GroupID{2, 9}
+	both, withSurvivor := []clusterid.GroupID{2, 3}, []clusterid.GroupID{2, 9}
 	sources := sourceSet{
 		2: {loggedThrough: 100, Summaries: attemptSummaries{
 			makeAttemptID(1): {Participants: both, PreparedAt: 10},
@@ -45,7 +46,7 @@ func TestS20AttemptCommitsIfKnownToOrPreparedEverywhere(t *testing.T) {
 
 // Group 3 has only read, so its checkpoint can have the outcome. Group 4 has prepared at 104.
 func TestS20KnownCommitAboveTheRecoveryTimestampAborts(t *testing.T) {
-	id, participants := makeAttemptID(1), []kv.GroupID{2, 3, 4}
+	id, participants := makeAttemptID(1), []clusterid.GroupID{2, 3, 4}
 	known := attemptSummaries{id: {Participants: participants, CommittedAt: 104}}
 	sources := sourceSet{
 		2: {loggedThrough: 100, isExact: true, Summaries: attemptSummaries{id: {Participants: participants, PreparedAt: 90}}},
@@ -65,7 +66,7 @@ func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
 	var nodes survey
 	for i, log := range []replication.LogState{{LastTerm: 2, LeaderTerm: 2}, {LeaderTerm: 3}, {LastTerm: 3}} {
 		nodes = append(nodes,
-			&nodeState{ID: kv.NodeID(i + 1), Replicas: map[kv.GroupID]replicaState{2: {LogState: log}}})
+			&nodeState{ID: clusterid.NodeID(i + 1), Replicas: map[clusterid.GroupID]replicaState{2: {LogState: log}}})
 	}
 	ids := nodes.selectLatestVoters(2).listIDs()
 	if len(ids) != 1 || ids[0] != 3 || len(nodes[:2].selectLatestVoters(2)) > 0 {
@@ -74,7 +75,7 @@ func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
 }
 
 func TestS20SpanGoesToTheCopyThatAcquiredItLast(t *testing.T) {
-	makeSpan := func(start, end byte) kv.Span { return kv.Span{Start: []byte{start}, End: []byte{end}} }
+	makeSpan := func(start, end byte) kvkey.Span { return kvkey.Span{Start: []byte{start}, End: []byte{end}} }
 	// The source of group 3 has missed two moves: to group 2, and to group 9, which has its quorum. It has released [0, 1).
 	sources := sourceSet{
 		2: {Owned: replica.Ownership{{Span: makeSpan(2, 3), Since: 50}}},

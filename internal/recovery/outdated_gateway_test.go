@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -19,7 +19,7 @@ func TestUnreachableReplacedWitnessPreventsTheZeroLossCertificate(t *testing.T) 
 		servertest.Execute(t, client, "INSERT INTO orders VALUES (1)")
 		time.Sleep(5 * time.Second)
 		group := findGroup(t, client, "orders")
-		witness := servertest.QueryValue[kv.NodeID](t, client,
+		witness := servertest.QueryValue[clusterid.NodeID](t, client,
 			"SELECT min(id) FROM regionsql.ranges, unnest(witnesses) id WHERE id > 3 AND id <> ALL (read_replicas)")
 		cluster.AddNode("us-west")
 		servertest.Execute(t, client, "SELECT regionsql.decommission_node($1)", witness)
@@ -27,7 +27,7 @@ func TestUnreachableReplacedWitnessPreventsTheZeroLossCertificate(t *testing.T) 
 			return !slices.Contains(cluster.GetServer(1).Placement().Registry.Get().Groups[group].Witnesses, witness)
 		})
 		separated := append(slices.Clone(lost), witness)
-		others := slices.DeleteFunc(cluster.ListNodes(), func(node kv.NodeID) bool { return slices.Contains(separated, node) })
+		others := slices.DeleteFunc(cluster.ListNodes(), func(node clusterid.NodeID) bool { return slices.Contains(separated, node) })
 		setBlocked(cluster, separated, others, true)
 		servertest.Execute(t, client, "INSERT INTO orders VALUES (2)")
 		killBeforeHeal(cluster, separated...)
@@ -48,7 +48,7 @@ func TestRiseOfTheEnforcedLossesAtTheLossPreventsTheZeroLossCertificate(t *testi
 		servertest.Execute(t, client, "SELECT regionsql.set_region('e', NULL, 2)")
 		registry := cluster.GetServer(1).Placement().Registry
 		waitWhileSubscribed(t, gateway, func() bool { return registry.Get().GetExportPolicy(gateway.Region).EnforcedLosses == 2 })
-		setBlocked(cluster, []kv.NodeID{4, 5}, []kv.NodeID{1, 2, 3}, true)
+		setBlocked(cluster, []clusterid.NodeID{4, 5}, []clusterid.NodeID{1, 2, 3}, true)
 		servertest.Execute(t, client, "INSERT INTO orders VALUES (2)")
 		killBeforeHeal(cluster, 4, 5)
 		wipeAndRestart(t, cluster, 5)

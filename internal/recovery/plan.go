@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/placement"
@@ -20,13 +20,13 @@ const maxCurrentCopyLag = protocol.FlushDelay + 2*time.Second
 
 // RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
 type RegionPlan struct {
-	Region kv.RegionID
+	Region clusterid.RegionID
 	// IsWholeRegion is set if the recovery replaces every group that the region had at its loss.
 	IsWholeRegion bool
 	// Timestamp is T, or hlc.MaxTimestamp if no group is exported. With IsWholeRegion and without Refusals, the exported
 	// groups keep the local commits through it, and later ones only from a surviving voter.
 	Timestamp hlc.Timestamp
-	Sources   map[kv.GroupID]Source
+	Sources   map[clusterid.GroupID]Source
 	// Refusals says why the transactions of the exported groups cannot be kept whole.
 	Refusals []string
 	// PartialCommits may lack those that the groups have forgotten.
@@ -37,7 +37,7 @@ type RegionPlan struct {
 	// Entries assigns the routing keys of the lost groups to those groups, and Parts subdivides them.
 	Entries          []topology.DirectoryEntry
 	Parts            []Part
-	UnreachableNodes []kv.NodeID
+	UnreachableNodes []clusterid.NodeID
 	// HasUnreachableVoters is set if the groups may have newer copies, or even their quorums, out of reach.
 	HasUnreachableVoters bool
 	// PreconditionError, unless nil, keeps the plan from being carried out.
@@ -47,9 +47,9 @@ type RegionPlan struct {
 	// HasUnexportedRows is set if RecoverRegion has stopped waiting for an export that the region does not enforce.
 	HasUnexportedRows bool
 
-	groups []kv.GroupID
+	groups []clusterid.GroupID
 	// survivingGroups are the other groups of the region that had a leader.
-	survivingGroups []kv.GroupID
+	survivingGroups []clusterid.GroupID
 	nodes           survey
 	// view and required are those from which Timestamp was chosen.
 	view     *topology.Topology
@@ -59,7 +59,7 @@ type RegionPlan struct {
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.
-func listGroups(view *topology.Topology, region kv.RegionID, isFenced bool) (groups []kv.GroupID) {
+func listGroups(view *topology.Topology, region clusterid.RegionID, isFenced bool) (groups []clusterid.GroupID) {
 	for _, group := range view.ListGroups() {
 		if group.Partition.Home == region && view.IsFenced(group.ID) == isFenced {
 			groups = append(groups, group.ID)
@@ -69,8 +69,8 @@ func listGroups(view *topology.Topology, region kv.RegionID, isFenced bool) (gro
 }
 
 // PlanRegion changes nothing. If a group of region is lost, isWholeRegion includes the others.
-func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID, isWholeRegion bool) (*RegionPlan, error) {
-	var unfenced []kv.GroupID
+func (s *Service) PlanRegion(ctx context.Context, region clusterid.RegionID, isWholeRegion bool) (*RegionPlan, error) {
+	var unfenced []clusterid.GroupID
 	for _, home := range s.Registry.Get().ListRegions() {
 		unfenced = append(unfenced, listGroups(s.Registry.Get(), home, false)...)
 	}
@@ -90,16 +90,16 @@ func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID, isWholeReg
 	return plan, s.completePlan(ctx, plan, false)
 }
 
-func (s *Service) getExportState(region kv.RegionID) exportState {
+func (s *Service) getExportState(region clusterid.RegionID) exportState {
 	return newExportState(s.Host.GetExports(), s.Registry.Get(), region)
 }
 
-func (s *Service) planSources(region kv.RegionID, nodes survey, leaderless []kv.GroupID, isWholeRegion bool) *RegionPlan {
+func (s *Service) planSources(region clusterid.RegionID, nodes survey, leaderless []clusterid.GroupID, isWholeRegion bool) *RegionPlan {
 	export := s.getExportState(region)
 	view := export.view
 	plan := &RegionPlan{Region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
 	all := placement.AddMovePartners(view, append(listGroups(view, region, false), listGroups(view, region, true)...))
-	plan.groups = placement.AddMovePartners(view, slices.DeleteFunc(slices.Clone(all), func(group kv.GroupID) bool {
+	plan.groups = placement.AddMovePartners(view, slices.DeleteFunc(slices.Clone(all), func(group clusterid.GroupID) bool {
 		return !slices.Contains(leaderless, group) && !view.IsFenced(group)
 	}))
 	if isWholeRegion && len(plan.groups) > 0 || export.isDestroyed {
@@ -112,7 +112,7 @@ func (s *Service) planSources(region kv.RegionID, nodes survey, leaderless []kv.
 // chooseSources follows a change of p.groups or p.nodes.
 func (p *RegionPlan) chooseSources(export exportState) {
 	p.survivingGroups = slices.DeleteFunc(placement.AddMovePartners(export.view, listGroups(export.view, p.Region, false)),
-		func(group kv.GroupID) bool { return slices.Contains(p.groups, group) })
+		func(group clusterid.GroupID) bool { return slices.Contains(p.groups, group) })
 	p.IsWholeRegion = !p.hasEarlierSurvivor(export)
 	p.view, p.required = export.view, export.Required
 	p.chooseTimestamp(export)
@@ -125,7 +125,7 @@ func (p *RegionPlan) hasEarlierSurvivor(export exportState) bool {
 	for _, group := range p.groups {
 		lostAt = max(lostAt, p.nodes.findLongestSource(export.view.Groups[group]).CompleteThrough)
 	}
-	return slices.ContainsFunc(p.survivingGroups, func(group kv.GroupID) bool {
+	return slices.ContainsFunc(p.survivingGroups, func(group clusterid.GroupID) bool {
 		return max(export.emptyThrough[group], export.createdAt[group]) <= lostAt
 	})
 }
@@ -181,7 +181,7 @@ func (s *Service) preferSurvivingVoters(ctx context.Context, plan *RegionPlan) e
 
 // refusePartialCommits omits the lost groups that are not exported. The caller refuses those by their tables.
 func (p *RegionPlan) refusePartialCommits(view *topology.Topology, sources sourceSet, known attemptSummaries) {
-	isUnexported := func(group kv.GroupID) bool {
+	isUnexported := func(group clusterid.GroupID) bool {
 		return !sources.isSurviving(group) && view.Groups[group].ExportState == topology.Unexported
 	}
 	isExported := func(commit PartialCommit) bool { return !slices.ContainsFunc(commit.Participants, isUnexported) }
@@ -198,12 +198,12 @@ func (p *RegionPlan) refusePartialCommits(view *topology.Topology, sources sourc
 	}
 }
 
-func (p *RegionPlan) isUnreachable(node kv.NodeID) bool {
+func (p *RegionPlan) isUnreachable(node clusterid.NodeID) bool {
 	return slices.Contains(p.UnreachableNodes, node)
 }
 
 // requireReachable returns an error if one of nodes is unreachable, and so may have a newer copy of group than source.
-func (p *RegionPlan) requireReachable(view *topology.Topology, group kv.GroupID, source Source, nodes []kv.NodeID) error {
+func (p *RegionPlan) requireReachable(view *topology.Topology, group clusterid.GroupID, source Source, nodes []clusterid.NodeID) error {
 	description := "the only copy"
 	if source.Node != 0 {
 		description = "the only current copy"

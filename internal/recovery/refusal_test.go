@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
 // startInserts inserts one new id into all of tables in each transaction, through 24 clients on nodes. A client ends at
 // its first error. stop returns the acknowledged ids.
-func startInserts(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID, tables ...string) (stop func() []int64) {
+func startInserts(t *testing.T, cluster *servertest.Cluster, nodes []clusterid.NodeID, tables ...string) (stop func() []int64) {
 	var clients sync.WaitGroup
 	var lastID atomic.Int64
 	var isStopped atomic.Bool
@@ -59,9 +59,9 @@ func setExportPolicy(t *testing.T, cluster *servertest.Cluster, region, export s
 func loseTwoRegions(t *testing.T, cluster *servertest.Cluster) []int64 {
 	servertest.Execute(t, cluster.Connect(1), `CREATE TABLE orders (id int PRIMARY KEY) WITH (home_region = 'eu-west');
 		CREATE TABLE payments (id int PRIMARY KEY) WITH (home_region = 'us-west')`)
-	stopClients := startInserts(t, cluster, []kv.NodeID{3}, "orders", "payments")
+	stopClients := startInserts(t, cluster, []clusterid.NodeID{3}, "orders", "payments")
 	time.Sleep(time.Second)
-	setBlocked(cluster, []kv.NodeID{2}, []kv.NodeID{1, 4, 5}, true)
+	setBlocked(cluster, []clusterid.NodeID{2}, []clusterid.NodeID{1, 4, 5}, true)
 	time.Sleep(300 * time.Millisecond) // Later, the others would get the log through eu-west.
 	killBeforeHeal(cluster, 2, 3)
 	return stopClients()
@@ -159,7 +159,7 @@ func TestS20LossAtAnyStepOfAMoveKeepsTransactionsWhole(t *testing.T) {
 				servertest.Execute(t, connection, createOrders+`; CREATE TABLE payments (id int PRIMARY KEY)
 					WITH (home_region = 'eu-west'); UPDATE orders SET id = -id; INSERT INTO payments SELECT id FROM orders`)
 				servertest.Execute(t, connection, "ALTER ROLE root SET commit_durability = 'region'")
-				stopClients := startInserts(t, cluster, []kv.NodeID{3}, "orders", "payments")
+				stopClients := startInserts(t, cluster, []clusterid.NodeID{3}, "orders", "payments")
 				servertest.Execute(t, connection, "SELECT regionsql.move_range('orders', 1)")
 				time.Sleep(delay)
 				killBeforeHeal(cluster, 3)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -60,7 +60,7 @@ func TestRecoveryIsRefusedWithoutItsPrerequisites(t *testing.T) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, `CREATE USER clerk PASSWORD 'till';
 			CREATE TABLE notes (body text) WITH (home_region = 'eu-west'); INSERT INTO notes VALUES ('kept')`)
-		copyNode := servertest.QueryValue[kv.NodeID](t, connection, "SELECT read_replicas[1] FROM regionsql.ranges")
+		copyNode := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT read_replicas[1] FROM regionsql.ranges")
 		operatorNode := copyNode%3 + 1
 		expectFailure := func(options servertest.RecoverOptions, expected string) {
 			t.Helper()
@@ -141,7 +141,7 @@ func TestS20ReturningGatewayDoesNotUseTheOldLeader(t *testing.T) {
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
 		servertest.Execute(t, connection, "UPDATE counters SET value = 10 WHERE region = 'eu-west'")
 
-		setBlocked(cluster, []kv.NodeID{9}, survivors, false)
+		setBlocked(cluster, []clusterid.NodeID{9}, survivors, false)
 		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
 			var value int
 			err := reader.QueryRow(t.Context(), "SELECT value FROM counters WHERE region = 'eu-west'").Scan(&value)

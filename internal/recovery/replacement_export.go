@@ -7,18 +7,18 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
 // waitForExport lets the targets of moves survive a second loss of the region before the old copies are deleted. It
 // gives up after much longer than fillDuration, which fails the recovery unless the region enforces no loss (X6).
 func (s *Service) waitForExport(
-	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, fillDuration time.Duration,
+	ctx context.Context, plan *RegionPlan, moves map[clusterid.GroupID]topology.Move, fillDuration time.Duration,
 ) error {
 	filledAt, deadline := s.Host.Clock.Now(), time.Now().Add(stepTimeout+2*fillDuration)
-	var pending []kv.GroupID
+	var pending []clusterid.GroupID
 	for _, planned := range moves {
 		pending = append(pending, planned.Target)
 	}
@@ -27,7 +27,7 @@ func (s *Service) waitForExport(
 		nodes := s.surveyNodes(ctx, slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
 			return node.Region == plan.Region || plan.isUnreachable(node.ID)
 		}))
-		pending = slices.DeleteFunc(pending, func(id kv.GroupID) bool { return nodes.isExported(view, view.Groups[id], filledAt) })
+		pending = slices.DeleteFunc(pending, func(id clusterid.GroupID) bool { return nodes.isExported(view, view.Groups[id], filledAt) })
 		switch {
 		case len(pending) == 0:
 			return nil
@@ -47,7 +47,7 @@ func (s *Service) waitForExport(
 // isExported reports whether nodes can replay group through timestamp, and have its witnesses in as many regions as its
 // home enforces, or else in all that have one.
 func (nodes survey) isExported(view *topology.Topology, group *topology.Group, timestamp hlc.Timestamp) bool {
-	listedRegions, syncedRegions := map[kv.RegionID]bool{}, map[kv.RegionID]bool{}
+	listedRegions, syncedRegions := map[clusterid.RegionID]bool{}, map[clusterid.RegionID]bool{}
 	for _, witness := range group.Witnesses {
 		listedRegions[view.Nodes[witness].Region] = true
 		if node := nodes.findNode(witness); node != nil && node.getWitnessedClosed(group.ID) >= timestamp {

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
 )
 
@@ -29,7 +29,7 @@ type sourceCaller func(request) (*reply, error)
 
 // useSource calls use once the source of group is ready, unless there is none.
 func (s *Service) useSource(
-	ctx context.Context, plan *RegionPlan, group kv.GroupID, omitsRows bool, use func(sourceCaller) error,
+	ctx context.Context, plan *RegionPlan, group clusterid.GroupID, omitsRows bool, use func(sourceCaller) error,
 ) error {
 	source := plan.Sources[group]
 	var replay *replayRequest
@@ -151,7 +151,7 @@ func (s *Service) advanceReplay(ctx context.Context, replay *host.Replay, incomi
 	return true, nil
 }
 
-func (s *Service) replayNextBatch(ctx context.Context, replay *host.Replay, group kv.GroupID, segment logSegment) error {
+func (s *Service) replayNextBatch(ctx context.Context, replay *host.Replay, group clusterid.GroupID, segment logSegment) error {
 	witness := &nodeState{ID: segment.Node, Process: segment.Process}
 	result, err := s.callNode(ctx, witness, request{Step: stepReadLog, Group: group, FirstIndex: replay.GetNextIndex()})
 	if err != nil {

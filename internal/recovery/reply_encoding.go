@@ -7,11 +7,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/recovery/recoverypb"
 	"regionsql/internal/replication"
 	"regionsql/internal/replication/witness"
@@ -46,7 +47,7 @@ func decodeReply(data []byte) (*reply, error) {
 	}
 	for _, s := range m.Summaries {
 		r.Summaries[decodeAttemptID(s.Id)] = regional.AttemptSummary{
-			Participants: codec.ConvertIntegers[kv.GroupID](s.Participants), IsGlobal: s.IsGlobal,
+			Participants: codec.ConvertIntegers[clusterid.GroupID](s.Participants), IsGlobal: s.IsGlobal,
 			PreparedAt: hlc.Timestamp(s.PreparedAt), CommittedAt: hlc.Timestamp(s.CommittedAt), IsAborted: s.IsAborted,
 			MayLackRecord: s.MayLackRecord, ValidThrough: hlc.Timestamp(s.ValidThrough),
 		}
@@ -63,7 +64,7 @@ func encodeOwnedSpan(s replica.OwnedSpan) *recoverypb.OwnedSpan {
 
 func decodeOwnedSpan(m *recoverypb.OwnedSpan) replica.OwnedSpan {
 	return replica.OwnedSpan{
-		Span:  kv.Span{Start: m.Start, End: m.End},
+		Span:  kvkey.Span{Start: m.Start, End: m.End},
 		Since: hlc.Timestamp(m.Since), ChangesSince: hlc.Timestamp(m.ChangesSince), CompleteSince: hlc.Timestamp(m.CompleteSince),
 	}
 }
@@ -98,11 +99,11 @@ func encodeNodeState(n nodeState) *recoverypb.NodeState {
 func decodeNodeState(m *recoverypb.NodeState) (nodeState, error) {
 	global, err := decodeGlobalRecords(m.GetGlobal())
 	n := nodeState{
-		ID: kv.NodeID(m.GetId()), Process: m.GetProcess(), Global: global, SuspectThrough: hlc.Timestamp(m.GetSuspectThrough()),
-		Replicas: map[kv.GroupID]replicaState{}, Logs: map[kv.GroupID]witness.LogState{},
+		ID: clusterid.NodeID(m.GetId()), Process: m.GetProcess(), Global: global, SuspectThrough: hlc.Timestamp(m.GetSuspectThrough()),
+		Replicas: map[clusterid.GroupID]replicaState{}, Logs: map[clusterid.GroupID]witness.LogState{},
 	}
 	for group, r := range m.GetReplicas() {
-		n.Replicas[kv.GroupID(group)] = replicaState{
+		n.Replicas[clusterid.GroupID(group)] = replicaState{
 			replication.LogState{
 				IsFenced: r.IsFenced, IsLeader: r.IsLeader, IsApplied: r.IsApplied, LeaderTerm: r.LeaderTerm, LastTerm: r.LastTerm,
 				LastIndex: r.LastIndex, IdleDuration: time.Duration(r.IdleNanoseconds),
@@ -115,7 +116,7 @@ func decodeNodeState(m *recoverypb.NodeState) (nodeState, error) {
 		}
 	}
 	for group, log := range m.GetLogs() {
-		n.Logs[kv.GroupID(group)] = witness.LogState{
+		n.Logs[clusterid.GroupID(group)] = witness.LogState{
 			LeaderTerm: log.LeaderTerm, IsFenced: log.IsFenced, IsOverQuota: log.IsOverQuota, IsFull: log.IsFull,
 			SizeBytes: int(log.SizeBytes),
 			Ranges: codec.ConvertSlice(log.Ranges, func(r *recoverypb.LogRange) witness.Range {

@@ -6,11 +6,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/recovery/recoverypb"
 	"regionsql/internal/topology"
 )
@@ -34,8 +35,8 @@ func decodeRequest(data []byte) (*request, error) {
 	}
 	global, err := decodeGlobalRecords(m.Global)
 	r := &request{
-		Cluster: m.Cluster, Node: kv.NodeID(m.Node), Process: m.Process, Step: step(m.Step), Group: kv.GroupID(m.Group),
-		LostGroups: codec.ConvertIntegers[kv.GroupID](m.LostGroups), Commits: regional.Outcomes{},
+		Cluster: m.Cluster, Node: clusterid.NodeID(m.Node), Process: m.Process, Step: step(m.Step), Group: clusterid.GroupID(m.Group),
+		LostGroups: codec.ConvertIntegers[clusterid.GroupID](m.LostGroups), Commits: regional.Outcomes{},
 		Transfer: decodeTransfer(m.Transfer), Replay: decodeReplay(m.Replay), FirstIndex: m.FirstIndex, Global: global, Topology: m.Topology,
 	}
 	for _, outcome := range m.Commits {
@@ -50,7 +51,7 @@ func encodeAttemptID(id regional.AttemptID) *recoverypb.AttemptID {
 
 func decodeAttemptID(m *recoverypb.AttemptID) regional.AttemptID {
 	return regional.AttemptID{
-		Txn:     protocol.TxnID{Gateway: kv.NodeID(m.GetGateway()), Start: hlc.Timestamp(m.GetStart())},
+		Txn:     protocol.TxnID{Gateway: clusterid.NodeID(m.GetGateway()), Start: hlc.Timestamp(m.GetStart())},
 		Attempt: protocol.AttemptNumber(m.GetAttempt()),
 	}
 }
@@ -70,8 +71,8 @@ func encodeTransfer(t transfer) *recoverypb.Transfer {
 
 func decodeTransfer(m *recoverypb.Transfer) transfer {
 	t := transfer{OmittedPrefixes: map[string]bool{}, Resume: m.GetResume(), Move: topology.Move{
-		ID: m.GetMoveId(), Span: kv.Span{Start: m.GetStart(), End: m.GetEnd()},
-		Source: kv.GroupID(m.GetSource()), Target: kv.GroupID(m.GetTarget()),
+		ID: m.GetMoveId(), Span: kvkey.Span{Start: m.GetStart(), End: m.GetEnd()},
+		Source: clusterid.GroupID(m.GetSource()), Target: clusterid.GroupID(m.GetTarget()),
 	}}
 	for _, prefix := range m.GetOmittedPrefixes() {
 		t.OmittedPrefixes[string(prefix)] = true
@@ -99,10 +100,10 @@ func decodeReplay(m *recoverypb.Replay) *replayRequest {
 	return &replayRequest{
 		ID: m.Id,
 		Options: host.ReplayOptions{
-			Group: kv.GroupID(m.Group), Through: hlc.Timestamp(m.Through), UsesCheckpoint: m.UsesCheckpoint, OmitsRows: m.OmitsRows,
+			Group: clusterid.GroupID(m.Group), Through: hlc.Timestamp(m.Through), UsesCheckpoint: m.UsesCheckpoint, OmitsRows: m.OmitsRows,
 		},
 		Segments: codec.ConvertSlice(m.Segments, func(s *recoverypb.LogSegment) logSegment {
-			return logSegment{Node: kv.NodeID(s.Node), Process: s.Process, LastIndex: s.LastIndex}
+			return logSegment{Node: clusterid.NodeID(s.Node), Process: s.Process, LastIndex: s.LastIndex}
 		}),
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -60,7 +60,7 @@ func TestS20RecoveryFillsAColumnThatTheBackupLacks(t *testing.T) {
 }
 
 func TestS20RewriteThatIsDueDuringThePlanIsRolledBack(t *testing.T) {
-	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway clusterid.NodeID) {
 		connection, blocker := cluster.Connect(gateway), cluster.Connect(gateway)
 		time.Sleep(2 * time.Second)
 		cluster.Isolate(copyNode)

@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -84,14 +84,14 @@ const (
 type request struct {
 	// Cluster, Node and Process identify the receiver. stepDescribe and stepDescribeFence need no Process.
 	Cluster string
-	Node    kv.NodeID
+	Node    clusterid.NodeID
 	Process uint64
 
 	Step  step
-	Group kv.GroupID
+	Group clusterid.GroupID
 	// LostGroups limits the summaries of a surviving Group to the attempts that involve one of these. For
 	// stepStartGlobalLog it has the groups of the destroyed regions.
-	LostGroups []kv.GroupID
+	LostGroups []clusterid.GroupID
 	Commits    regional.Outcomes
 	Transfer   transfer
 	// Replay, unless nil, stands in for the node's replica of Group.
@@ -172,7 +172,7 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 		return nil
 	case incoming.Step == stepApplyWholeLog:
 		return s.Replication.ApplyWholeLog(incoming.Group)
-	case incoming.Group == kv.GlobalGroup:
+	case incoming.Group == clusterid.GlobalGroup:
 		return s.performGlobalStep(incoming)
 	case incoming.Replay != nil:
 		return s.performReplayStep(ctx, incoming, result)
@@ -181,7 +181,7 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 }
 
 func (s *Service) performRegionalStep(ctx context.Context, incoming *request, result *reply) (err error) {
-	isLost := func(group kv.GroupID) bool { return slices.Contains(incoming.LostGroups, group) }
+	isLost := func(group clusterid.GroupID) bool { return slices.Contains(incoming.LostGroups, group) }
 	switch {
 	case incoming.Step == stepReadLog:
 		result.Entries, err = s.Replication.ReadWitnessedLog(incoming.Group, incoming.FirstIndex, logBatchBytes)

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/topology"
 )
@@ -31,11 +31,11 @@ const (
 type Source struct {
 	Kind SourceKind
 	// Node has the replica, or runs the replay.
-	Node kv.NodeID
+	Node clusterid.NodeID
 	// CompleteThrough is the timestamp through which the source has every commit.
 	CompleteThrough hlc.Timestamp
 	// UnappliedVoter, unless zero, has entries that it applies after the fence, which may give the group a later source.
-	UnappliedVoter kv.NodeID
+	UnappliedVoter clusterid.NodeID
 
 	// replay and segments are set for ReplayedLog.
 	replay   host.ReplayOptions
@@ -51,17 +51,17 @@ func (s Source) isExact() bool {
 
 // logSegment names the witness of the entries that follow the previous segment, through LastIndex.
 type logSegment struct {
-	Node      kv.NodeID
+	Node      clusterid.NodeID
 	Process   uint64
 	LastIndex uint64
 }
 
-func (node *nodeState) getWitnessedClosed(group kv.GroupID) hlc.Timestamp {
+func (node *nodeState) getWitnessedClosed(group clusterid.GroupID) hlc.Timestamp {
 	return survey{node}.findWitnessedClosed(group)
 }
 
 // findClosedAt returns the highest timestamp that a witness shows to be closed by the entries through lastIndex.
-func (nodes survey) findClosedAt(group kv.GroupID, lastIndex uint64) (closed hlc.Timestamp) {
+func (nodes survey) findClosedAt(group clusterid.GroupID, lastIndex uint64) (closed hlc.Timestamp) {
 	for _, node := range nodes {
 		for _, entries := range node.Logs[group].Ranges {
 			if entries.LastIndex <= lastIndex {
@@ -73,12 +73,12 @@ func (nodes survey) findClosedAt(group kv.GroupID, lastIndex uint64) (closed hlc
 }
 
 // findWitnessedClosed returns the closed timestamp of the best witness of group, or zero.
-func (nodes survey) findWitnessedClosed(group kv.GroupID) hlc.Timestamp {
+func (nodes survey) findWitnessedClosed(group clusterid.GroupID) hlc.Timestamp {
 	return nodes.findClosedAt(group, math.MaxUint64)
 }
 
 // chainLogs returns the longest replay of group that node can run after the log entry at lastIndex.
-func (nodes survey) chainLogs(group kv.GroupID, node kv.NodeID, lastIndex uint64) Source {
+func (nodes survey) chainLogs(group clusterid.GroupID, node clusterid.NodeID, lastIndex uint64) Source {
 	source := Source{Kind: ReplayedLog, Node: node, lastIndex: lastIndex}
 	source.replay = host.ReplayOptions{Group: group, Through: hlc.MaxTimestamp, UsesCheckpoint: lastIndex > 0}
 	for {
@@ -154,7 +154,7 @@ func (nodes survey) findLongestSource(group *topology.Group) Source {
 	return longest
 }
 
-func (nodes survey) describeBestReplica(group kv.GroupID) Source {
+func (nodes survey) describeBestReplica(group clusterid.GroupID) Source {
 	node := nodes.findBestReplica(group)
 	if node == nil {
 		return Source{}
@@ -170,14 +170,14 @@ func (nodes survey) describeBestReplica(group kv.GroupID) Source {
 // findBestReplica returns the node with the most advanced replica of group, or nil. The index alone does not tell: after
 // a restart, a read replica's rows are ahead of it. Of equal replicas the earliest wins, since one that was copied from
 // it after the loss lacks the outcomes of commit records that had expired by then.
-func (nodes survey) findBestReplica(group kv.GroupID) *nodeState {
+func (nodes survey) findBestReplica(group clusterid.GroupID) *nodeState {
 	copies := nodes.selectCopies(group)
 	if len(copies) == 0 {
 		return nil
 	}
 	return slices.MaxFunc(copies, func(a, b *nodeState) int {
 		first, second := a.Replicas[group], b.Replicas[group]
-		if group == kv.GlobalGroup {
+		if group == clusterid.GlobalGroup {
 			first.IdleDuration = second.IdleDuration // Concurrent recoveries with one fence must agree.
 		}
 		return cmp.Or(

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -55,9 +55,9 @@ func TestS20EmptiedNodeLosesATieWithTheCopyThatFilledIt(t *testing.T) {
 }
 
 func TestS20MoveKeepsItsSourceUntilACopyOfTheTargetHasTheRows(t *testing.T) {
-	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, _ kv.NodeID) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, _ clusterid.NodeID) {
 		connection := cluster.Connect(copyNode)
-		target := servertest.QueryValue[kv.GroupID](t, connection, "SELECT regionsql.move_range('orders', 1)")
+		target := servertest.QueryValue[clusterid.GroupID](t, connection, "SELECT regionsql.move_range('orders', 1)")
 		lagging := cluster.GetServer(copyNode).Placement().Registry.Get().Groups[target].ReadReplicas[0]
 		cluster.Isolate(lagging)
 		time.Sleep(10 * time.Second)

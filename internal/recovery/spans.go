@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -37,7 +38,7 @@ func (p *RegionPlan) assignParts(view *topology.Topology, sources sourceSet) {
 
 func (p Part) splitByOwnership(source sourceState) (parts []Part) {
 	unowned := replica.Ownership{{Span: p.Span}}
-	addPart := func(span kv.Span, completeThrough hlc.Timestamp) {
+	addPart := func(span kvkey.Span, completeThrough hlc.Timestamp) {
 		part := p
 		part.CompleteThrough = completeThrough
 		if _, part.Span, _ = p.Span.Cut(span); !part.Span.IsEmpty() {
@@ -63,7 +64,7 @@ func (p Part) splitByOwnership(source sourceState) (parts []Part) {
 func (sources sourceSet) assignSpans(partition *topology.Partition) (assigned []topology.DirectoryEntry) {
 	type claim struct {
 		replica.OwnedSpan
-		group kv.GroupID
+		group clusterid.GroupID
 	}
 	var claims []claim
 	for group, source := range sources {

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/server/servertest"
 )
 
 // makeCachedLeadersStale isolates the leader of group until the other voters have cached its successor, and waits until
 // it leads again. It returns the other voters.
-func makeCachedLeadersStale(t *testing.T, cluster *servertest.Cluster, group kv.GroupID) []kv.NodeID {
+func makeCachedLeadersStale(t *testing.T, cluster *servertest.Cluster, group clusterid.GroupID) []clusterid.NodeID {
 	t.Helper()
 	voters := cluster.GetServer(1).Placement().Host.GetTopology().Groups[group].Voters
 	leader, followers := voters[0], voters[1:]
@@ -42,7 +42,7 @@ func makeCachedLeadersStale(t *testing.T, cluster *servertest.Cluster, group kv.
 func TestS20RecoveryReachesASurvivingGroupAfterALeaderChange(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		lostGroup := commitInOneGroup(t, cluster)
-		survivingGroup := servertest.QueryValue[kv.GroupID](t, cluster.Connect(3),
+		survivingGroup := servertest.QueryValue[clusterid.GroupID](t, cluster.Connect(3),
 			"SELECT group_id FROM regionsql.ranges WHERE table_name = 'transfers'")
 		time.Sleep(time.Second)
 		fenceGroup(t, cluster, lostGroup)

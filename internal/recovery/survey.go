@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/replication"
 	"regionsql/internal/replication/witness"
@@ -30,12 +30,12 @@ const (
 
 // nodeState is a node's description of itself.
 type nodeState struct {
-	ID       kv.NodeID
+	ID       clusterid.NodeID
 	Process  uint64
 	Global   globalRecords
-	Replicas map[kv.GroupID]replicaState
+	Replicas map[clusterid.GroupID]replicaState
 	// Logs describes the regional logs that the node has as a witness.
-	Logs map[kv.GroupID]witness.LogState
+	Logs map[clusterid.GroupID]witness.LogState
 	// SuspectThrough bounds the closed timestamps that the node may have reported, and that Logs lacks.
 	SuspectThrough hlc.Timestamp
 }
@@ -56,8 +56,8 @@ func (s *Service) describeNode() nodeState {
 	// In this order, the rows of a log that IsApplied have all of its entries.
 	logs, view := s.Replication.DescribeLogs()
 	rows := s.Host.DescribeRows()
-	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[kv.GroupID]replicaState{}}
-	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[kv.GlobalGroup]}
+	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[clusterid.GroupID]replicaState{}}
+	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[clusterid.GlobalGroup]}
 	state.Logs, state.SuspectThrough = s.Replication.DescribeWitnessedLogs(), s.Replication.GetWitnessSuspectThrough()
 	for group, log := range logs {
 		checkpoint, _ := s.Host.DescribeCheckpoint(group) // An unreadable one is no source.
@@ -90,17 +90,17 @@ func (s *Service) surveyNodes(ctx context.Context, nodes []*topology.Node) surve
 // surveyUntilLed repeats surveyNodes until each of groups has a leader, or electionTimeout has passed. It returns
 // the last survey, and the groups that had a leader in none. It fails if there are such groups and a node has
 // stopped answering meanwhile: that node has survived, and may have their best copies.
-func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (survey, []kv.GroupID, error) {
+func (s *Service) surveyUntilLed(ctx context.Context, groups []clusterid.GroupID) (survey, []clusterid.GroupID, error) {
 	// No leader of before this call can have closed this timestamp.
 	future := s.Host.Clock.Latest().Add(electionTimeout / 2)
-	var answeredNodes []kv.NodeID
+	var answeredNodes []clusterid.NodeID
 	for deadline := time.Now().Add(electionTimeout); ; {
 		if err := ctxtime.Sleep(ctx, electionPollInterval); err != nil {
 			return nil, nil, err
 		}
 		isLast := !time.Now().Before(deadline)
 		nodes := s.surveyNodes(ctx, s.Registry.Get().ListNodes()).selectNewestLineage()
-		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return nodes.hasLeader(group, future) })
+		groups = slices.DeleteFunc(groups, func(group clusterid.GroupID) bool { return nodes.hasLeader(group, future) })
 		answeredNodes = append(answeredNodes, nodes.listIDs()...)
 		for _, node := range s.listAbsent(nodes) {
 			if len(groups) > 0 && isLast && ctx.Err() == nil && slices.Contains(answeredNodes, node) {
@@ -154,12 +154,12 @@ func (s *Service) refreshUntil(ctx context.Context, nodes survey, isReady func(*
 }
 
 // completeLogs waits until the replicas and witnesses of groups have stopped, and have applied all that they can.
-func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []kv.GroupID) error {
+func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []clusterid.GroupID) error {
 	hasStopped := func(node *nodeState) bool {
-		return !slices.ContainsFunc(groups, func(group kv.GroupID) bool {
+		return !slices.ContainsFunc(groups, func(group clusterid.GroupID) bool {
 			replica, exists := node.Replicas[group]
 			log, isWitness := node.Logs[group]
-			return exists && !(replica.IsFenced && replica.IsApplied) || isWitness && group != kv.GlobalGroup && !log.IsFenced
+			return exists && !(replica.IsFenced && replica.IsApplied) || isWitness && group != clusterid.GlobalGroup && !log.IsFenced
 		})
 	}
 	if err := s.refreshUntil(ctx, nodes, hasStopped); err != nil {
@@ -179,7 +179,7 @@ func (nodes survey) selectNodes(isSelected func(*nodeState) bool) survey {
 }
 
 // findNode returns nil if id is not among nodes.
-func (nodes survey) findNode(id kv.NodeID) *nodeState {
+func (nodes survey) findNode(id clusterid.NodeID) *nodeState {
 	if index := slices.Index(nodes.listIDs(), id); index >= 0 {
 		return nodes[index]
 	}
@@ -187,7 +187,7 @@ func (nodes survey) findNode(id kv.NodeID) *nodeState {
 }
 
 // selectLatestVoters returns the nodes whose Raft log is a prefix of the log of the last known leader of group.
-func (nodes survey) selectLatestVoters(group kv.GroupID) survey {
+func (nodes survey) selectLatestVoters(group clusterid.GroupID) survey {
 	lastTerm := uint64(1)
 	for _, node := range nodes {
 		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm, node.Logs[group].LeaderTerm)
@@ -195,18 +195,18 @@ func (nodes survey) selectLatestVoters(group kv.GroupID) survey {
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].LastTerm == lastTerm })
 }
 
-func (nodes survey) selectCopies(group kv.GroupID) survey {
+func (nodes survey) selectCopies(group clusterid.GroupID) survey {
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].hasRows() })
 }
 
 // hasLeader also notices a leader that only other nodes reach, once it has closed the timestamp future.
-func (nodes survey) hasLeader(group kv.GroupID, future hlc.Timestamp) bool {
+func (nodes survey) hasLeader(group clusterid.GroupID, future hlc.Timestamp) bool {
 	return slices.ContainsFunc(nodes, func(node *nodeState) bool {
 		return node.Replicas[group].IsLeader || node.Replicas[group].Closed >= future
 	})
 }
 
-func (nodes survey) listIDs() (ids []kv.NodeID) {
+func (nodes survey) listIDs() (ids []clusterid.NodeID) {
 	for _, node := range nodes {
 		ids = append(ids, node.ID)
 	}
@@ -214,7 +214,7 @@ func (nodes survey) listIDs() (ids []kv.NodeID) {
 }
 
 // listAbsent returns the members of the cluster that are not among nodes.
-func (s *Service) listAbsent(nodes survey) (absent []kv.NodeID) {
+func (s *Service) listAbsent(nodes survey) (absent []clusterid.NodeID) {
 	present := nodes.listIDs()
 	for _, node := range s.Registry.Get().ListNodes() {
 		if !slices.Contains(present, node.ID) {
@@ -225,15 +225,15 @@ func (s *Service) listAbsent(nodes survey) (absent []kv.NodeID) {
 }
 
 // ListLedRegions returns the regions whose groups all have leaders.
-func (s *Service) ListLedRegions(ctx context.Context) ([]kv.RegionID, error) {
+func (s *Service) ListLedRegions(ctx context.Context) ([]clusterid.RegionID, error) {
 	view := s.Registry.Get()
-	var groups []kv.GroupID
+	var groups []clusterid.GroupID
 	for _, group := range view.ListGroups() {
 		groups = append(groups, group.ID)
 	}
 	_, lost, err := s.surveyUntilLed(ctx, groups)
-	return slices.DeleteFunc(view.ListRegions(), func(region kv.RegionID) bool {
-		return slices.ContainsFunc(lost, func(group kv.GroupID) bool {
+	return slices.DeleteFunc(view.ListRegions(), func(region clusterid.RegionID) bool {
+		return slices.ContainsFunc(lost, func(group clusterid.GroupID) bool {
 			return view.Groups[group].Partition.Home == region
 		})
 	}), err

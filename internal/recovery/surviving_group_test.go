@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
@@ -14,7 +17,7 @@ import (
 
 func findOnlyKey(t *testing.T, store kv.Store, prefix []byte) []byte {
 	t.Helper()
-	scans := []kv.Scan{{Span: kv.PrefixSpan(prefix), Limit: 1}}
+	scans := []kv.Scan{{Span: kvkey.PrefixSpan(prefix), Limit: 1}}
 	testutil.RequireNoError(t, kv.RunTransaction(t.Context(), store.NewSession(), kv.TxnOptions{ReadOnly: true},
 		func(txn kv.Txn) error { return txn.Scan(t.Context(), scans, kv.ReadOptions{}) }))
 	return scans[0].Pairs[0].Key
@@ -34,13 +37,15 @@ func TestS20GroupWithAQuorumKeepsACommitThatOnlyAFencedGroupHasApplied(t *testin
 
 // commitInOneGroup deletes the counter of eu-west and the only transfer, and returns the counter's group. Only that
 // learns the outcome.
-func commitInOneGroup(t *testing.T, cluster *servertest.Cluster) kv.GroupID {
+func commitInOneGroup(t *testing.T, cluster *servertest.Cluster) clusterid.GroupID {
 	t.Helper()
 	connection, host := cluster.Connect(3), cluster.GetServer(3).Placement().Host
 	servertest.Execute(t, connection, createTransfers+"; INSERT INTO transfers VALUES (1)")
-	groups := []kv.GroupID{findGroup(t, connection, "counters"), servertest.QueryValue[kv.GroupID](t, connection,
+	groups := []clusterid.GroupID{findGroup(t, connection, "counters"), servertest.QueryValue[clusterid.GroupID](t, connection,
 		"SELECT group_id FROM regionsql.ranges WHERE table_name = 'transfers'")}
-	getHome := func(group kv.GroupID) kv.RegionID { return host.GetTopology().Groups[group].Partition.Home }
+	getHome := func(group clusterid.GroupID) clusterid.RegionID {
+		return host.GetTopology().Groups[group].Partition.Home
+	}
 	_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), getHome(groups[1])).
 		ListTables(t.Context())
 	testutil.RequireNoError(t, err)
@@ -51,7 +56,7 @@ func commitInOneGroup(t *testing.T, cluster *servertest.Cluster) kv.GroupID {
 		response, err := host.Router.CallLeader(t.Context(), &protocol.PrepareRequest{
 			Group: group, Txn: txn, Attempt: 1, Mode: protocol.Parallel, Participants: groups,
 			ValidThrough: txn.Start.Add(3 * time.Second),
-			Writes:       []protocol.Write{{Key: key, Changed: kv.AllColumns}},
+			Writes:       []protocol.Write{{Key: key, Changed: kvrow.AllColumns}},
 		})
 		if err != nil || response.Status != protocol.OK {
 			t.Fatalf("the deletion in group %d returned %+v and %v", group, response, err)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/topology"
 )
@@ -17,17 +17,19 @@ type exportState struct {
 	frontier.Region
 	view *topology.Topology
 	// emptyThrough and createdAt are those of frontier.State.
-	emptyThrough, createdAt map[kv.GroupID]hlc.Timestamp
+	emptyThrough, createdAt map[clusterid.GroupID]hlc.Timestamp
 	// isDestroyed is set if a recovery of the global group has given up the region, whose logs may then have used lost
 	// global entries above Frontier.
 	isDestroyed     bool
 	earlyWatermarks frontier.Watermarks
-	witnesses       map[kv.GroupID]frontier.WitnessList
+	witnesses       map[clusterid.GroupID]frontier.WitnessList
 	policyChangedAt hlc.Timestamp
 }
 
-func newExportState(exports *frontier.State, view *topology.Topology, region kv.RegionID) exportState {
-	isInRegion := func(id kv.GroupID) bool { return view.Groups[id] != nil && view.Groups[id].Partition.Home == region }
+func newExportState(exports *frontier.State, view *topology.Topology, region clusterid.RegionID) exportState {
+	isInRegion := func(id clusterid.GroupID) bool {
+		return view.Groups[id] != nil && view.Groups[id].Partition.Home == region
+	}
 	return exportState{
 		exports.Regions[region], view, exports.EmptyThrough, exports.CreatedAt, slices.ContainsFunc(exports.LostGroups, isInRegion),
 		exports.EarlyWatermarks, exports.Witnesses, exports.PolicyChangedAt[region],
@@ -35,7 +37,7 @@ func newExportState(exports *frontier.State, view *topology.Topology, region kv.
 }
 
 // getLogged returns the region's timestamps as they apply to group. Global entries after its recovery point do not.
-func (e exportState) getLogged(group kv.GroupID) frontier.Region {
+func (e exportState) getLogged(group clusterid.GroupID) frontier.Region {
 	if point := e.view.FindRecoveryPoint(group); point != nil {
 		return frontier.Region{Frontier: point.Frontier, Required: point.Required}
 	}
@@ -44,7 +46,7 @@ func (e exportState) getLogged(group kv.GroupID) frontier.Region {
 
 // getLimit returns the highest T for group. A region that enforces no loss can have Required above Frontier, and both
 // precede every lost global entry. A run that accepted partial transactions can have stored a T below Required.
-func (e exportState) getLimit(group kv.GroupID) hlc.Timestamp {
+func (e exportState) getLimit(group clusterid.GroupID) hlc.Timestamp {
 	if point := e.view.FindRecoveryPoint(group); point != nil && (e.isDestroyed || point.Timestamp >= max(point.Required, 1)) {
 		return max(point.Timestamp, point.Required)
 	}
@@ -61,7 +63,7 @@ func FormatTimestamp(timestamp hlc.Timestamp) string {
 
 // chooseTimestamp sets Timestamp, Sources and Refusals.
 func (p *RegionPlan) chooseTimestamp(export exportState) {
-	p.Sources, p.Refusals = map[kv.GroupID]Source{}, nil
+	p.Sources, p.Refusals = map[clusterid.GroupID]Source{}, nil
 	var exported []*topology.Group
 	for _, id := range p.groups {
 		group := export.view.Groups[id]
@@ -86,7 +88,7 @@ func (p *RegionPlan) chooseTimestamp(export exportState) {
 
 // checkEarlyWatermark refuses the plan if other groups may have dropped the outcomes of commits that the longest log of
 // group lacks. refusePartialCommits would not find those.
-func (p *RegionPlan) checkEarlyWatermark(export exportState, group kv.GroupID) {
+func (p *RegionPlan) checkEarlyWatermark(export exportState, group clusterid.GroupID) {
 	if end, required := p.Sources[group].CompleteThrough, export.earlyWatermarks[group].ComputedAt; end < required {
 		p.addRefusal("the log of group %d ends at %s, but other groups depend on it through %s",
 			group, FormatTimestamp(end), FormatTimestamp(required))
@@ -94,7 +96,7 @@ func (p *RegionPlan) checkEarlyWatermark(export exportState, group kv.GroupID) {
 }
 
 // limitTimestamp lowers Timestamp to the end of the log of group, and refuses the plan if that precedes required.
-func (p *RegionPlan) limitTimestamp(export exportState, group kv.GroupID, logEnd, required hlc.Timestamp) {
+func (p *RegionPlan) limitTimestamp(export exportState, group clusterid.GroupID, logEnd, required hlc.Timestamp) {
 	end, point := max(logEnd, export.emptyThrough[group]), export.view.FindRecoveryPoint(group)
 	p.Timestamp = min(p.Timestamp, end)
 	switch {
@@ -179,7 +181,7 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 		if p.Timestamp < export.witnesses[id].RemovedAt {
 			return fmt.Sprintf("a witness of group %d was replaced at the time of the loss", id)
 		}
-		missingRegions := map[kv.RegionID]bool{}
+		missingRegions := map[clusterid.RegionID]bool{}
 		for _, witness := range view.Groups[id].Witnesses {
 			node, region := p.nodes.findNode(witness), view.Nodes[witness].Region
 			isLost := slices.ContainsFunc(p.OtherRegions, func(other *RegionPlan) bool { return other.Region == region })
@@ -199,7 +201,7 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 }
 
 // wasRecoveredSince reports whether region has been recovered from a loss that may have followed that of p.Region.
-func (p *RegionPlan) wasRecoveredSince(view *topology.Topology, region kv.RegionID) bool {
+func (p *RegionPlan) wasRecoveredSince(view *topology.Topology, region clusterid.RegionID) bool {
 	for id, group := range view.Groups {
 		if group.Partition.Home == region && view.GetFence(id).Time > p.Timestamp {
 			return true

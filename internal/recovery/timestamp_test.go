@@ -4,10 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
 )
@@ -21,13 +22,13 @@ type planInput struct {
 func newPlanInput() *planInput {
 	input := &planInput{exportState: exportState{Region: frontier.Region{Frontier: 90, Required: 80}}}
 	input.view = new(topology.Topology).Merge(&topology.ExportPolicy{Region: 1, EnforcedLosses: 1})
-	for id := kv.NodeID(1); id <= 3; id++ {
-		input.view = input.view.Merge(&topology.Node{ID: id, Region: kv.RegionID(id + 1)})
+	for id := clusterid.NodeID(1); id <= 3; id++ {
+		input.view = input.view.Merge(&topology.Node{ID: id, Region: clusterid.RegionID(id + 1)})
 		input.nodes = append(input.nodes,
-			&nodeState{ID: id, Replicas: map[kv.GroupID]replicaState{}, Logs: map[kv.GroupID]witness.LogState{}})
+			&nodeState{ID: id, Replicas: map[clusterid.GroupID]replicaState{}, Logs: map[clusterid.GroupID]witness.LogState{}})
 	}
-	for id := kv.GroupID(2); id <= 3; id++ {
-		input.view = input.view.Merge(&topology.Group{ID: id, Standbys: []kv.NodeID{1}, Witnesses: []kv.NodeID{2, 3}})
+	for id := clusterid.GroupID(2); id <= 3; id++ {
+		input.view = input.view.Merge(&topology.Group{ID: id, Standbys: []clusterid.NodeID{1}, Witnesses: []clusterid.NodeID{2, 3}})
 		input.setCheckpoint(id, 10, 50)
 		input.setLog(2, id, 11, 20, 70)
 		input.setLog(3, id, 15, 30, 50*hlc.Timestamp(id))
@@ -35,16 +36,16 @@ func newPlanInput() *planInput {
 	return input
 }
 
-func (i *planInput) setCheckpoint(group kv.GroupID, index uint64, timestamp hlc.Timestamp) {
+func (i *planInput) setCheckpoint(group clusterid.GroupID, index uint64, timestamp hlc.Timestamp) {
 	i.nodes[0].Replicas[group] = replicaState{Checkpoint: host.Checkpoint{Index: index, Timestamp: timestamp}}
 }
 
-func (i *planInput) setLog(node kv.NodeID, group kv.GroupID, first, last uint64, closed hlc.Timestamp) {
+func (i *planInput) setLog(node clusterid.NodeID, group clusterid.GroupID, first, last uint64, closed hlc.Timestamp) {
 	i.nodes[node-1].Logs[group] = witness.LogState{Ranges: []witness.Range{{FirstIndex: first, LastIndex: last, Closed: closed}}}
 }
 
 func (i *planInput) storeTimestamp(timestamp hlc.Timestamp) {
-	for group := kv.GroupID(2); group <= 3; group++ {
+	for group := clusterid.GroupID(2); group <= 3; group++ {
 		i.view = i.view.Merge(&topology.RecoveryPoint{Group: group, Timestamp: timestamp, Required: i.Required, Frontier: i.Frontier})
 	}
 	i.Frontier, i.Required = 900, 800
@@ -70,17 +71,17 @@ func TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses(t *testing.T) {
 		"stored above the logs": {func(i *planInput) { i.storeTimestamp(101) }, 100, "an earlier run", refused},
 		"frontier above T":      {func(i *planInput) { i.Frontier = 101 }, 100, "", "has lost entries"},
 		"stored below frontier": {func(i *planInput) { i.Frontier = 101; i.storeTimestamp(100) }, 100, "", "has lost entries"},
-		"group assigned later":  {func(i *planInput) { i.emptyThrough = map[kv.GroupID]hlc.Timestamp{2: 120} }, 120, "", ""},
+		"group assigned later":  {func(i *planInput) { i.emptyThrough = map[clusterid.GroupID]hlc.Timestamp{2: 120} }, 120, "", ""},
 		"silent witness":        {func(i *planInput) { i.nodes, i.Region = i.nodes[:2], frontier.Region{} }, 70, "", "does not answer"},
 		"witness suspect at T":  {func(i *planInput) { i.nodes[1].SuspectThrough = 100 }, 100, "", ""},
 		"suspect above T":       {func(i *planInput) { i.nodes[1].SuspectThrough = 101 }, 100, "", "node 2 may have lost"},
 		"witness in a region that was recovered since": {func(i *planInput) {
-			i.view = i.view.Merge(&topology.Group{ID: 9, Partition: kv.Partition{Home: 3}}, &topology.GroupFence{Group: 9, Time: 500})
+			i.view = i.view.Merge(&topology.Group{ID: 9, Partition: kvkey.Partition{Home: 3}}, &topology.GroupFence{Group: 9, Time: 500})
 		}, 100, "", "node 2 may have lost"},
 	} {
 		input := newPlanInput()
 		test.change(input)
-		plan := RegionPlan{Region: 1, IsWholeRegion: true, groups: []kv.GroupID{2, 3}, nodes: input.nodes}
+		plan := RegionPlan{Region: 1, IsWholeRegion: true, groups: []clusterid.GroupID{2, 3}, nodes: input.nodes}
 		plan.chooseTimestamp(input.exportState)
 		if plan.Timestamp != test.timestamp {
 			t.Errorf("%s: T is %d, expected %d", name, plan.Timestamp, test.timestamp)
@@ -104,7 +105,7 @@ func TestX2LongestLogMustReachItsEarlyWatermark(t *testing.T) {
 	for computedAt, refusalCount := range map[hlc.Timestamp]int{100: 0, 101: 1} {
 		input := newPlanInput()
 		input.earlyWatermarks = frontier.Watermarks{2: {Resolved: 95, ComputedAt: computedAt}}
-		plan := RegionPlan{Region: 1, groups: []kv.GroupID{2}, nodes: input.nodes}
+		plan := RegionPlan{Region: 1, groups: []clusterid.GroupID{2}, nodes: input.nodes}
 		if plan.chooseTimestamp(input.exportState); len(plan.Refusals) != refusalCount {
 			t.Errorf("ComputedAt = %d gives the refusals %q, expected %d", computedAt, plan.Refusals, refusalCount)
 		}
@@ -113,12 +114,12 @@ func TestX2LongestLogMustReachItsEarlyWatermark(t *testing.T) {
 
 func TestS20GroupWithoutWitnessedLogsIsNotTakenForEmpty(t *testing.T) {
 	input := newPlanInput()
-	input.Required, input.emptyThrough = 5, map[kv.GroupID]hlc.Timestamp{2: 10}
+	input.Required, input.emptyThrough = 5, map[clusterid.GroupID]hlc.Timestamp{2: 10}
 	for _, node := range input.nodes {
 		delete(node.Logs, 2)
 	}
 	for run := range 2 {
-		plan := RegionPlan{Region: 1, IsWholeRegion: true, groups: []kv.GroupID{2, 3}, nodes: input.nodes}
+		plan := RegionPlan{Region: 1, IsWholeRegion: true, groups: []clusterid.GroupID{2, 3}, nodes: input.nodes}
 		if plan.chooseTimestamp(input.exportState); len(plan.Refusals) == 0 || plan.Sources[2].Kind == EmptyGroup {
 			t.Errorf("run %d has the refusals %q and the source %+v", run, plan.Refusals, plan.Sources[2])
 		}

@@ -9,11 +9,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/move"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
@@ -35,7 +38,7 @@ type transfer struct {
 
 // fillReplacements gives the target of each of moves its rows, and then makes it their owner.
 func (s *Service) fillReplacements(
-	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, hooks RegionHooks,
+	ctx context.Context, plan *RegionPlan, moves map[clusterid.GroupID]topology.Move, hooks RegionHooks,
 ) error {
 	if err := s.finishSurvivingAttempts(ctx, plan); err != nil {
 		return err
@@ -44,7 +47,7 @@ func (s *Service) fillReplacements(
 	if err := hooks.LoadRows(ctx, importer); err != nil {
 		return err
 	}
-	slots := map[kv.NodeID]*semaphore.Weighted{}
+	slots := map[clusterid.NodeID]*semaphore.Weighted{}
 	for _, source := range plan.Sources {
 		slots[source.Node] = semaphore.NewWeighted(maxTransfersPerNode)
 	}
@@ -103,7 +106,7 @@ func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica,
 		return nil, err
 	}
 	resume := current.Resume
-	isOmitted := func(pair kv.Pair) bool { return current.OmittedPrefixes[string(pair.Key[:kv.IndexPrefixLength])] }
+	isOmitted := func(pair kv.Pair) bool { return current.OmittedPrefixes[string(pair.Key[:kvkey.IndexPrefixLength])] }
 	for deadline := time.Now().Add(stepDuration); time.Now().Before(deadline); {
 		batch, err := readBatch(fenced, current.Move.Span, resume)
 		if err == nil {
@@ -118,7 +121,7 @@ func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica,
 }
 
 // readBatch joins results of move.ReadPage.
-func readBatch(reader move.Reader, span kv.Span, resume []byte) (protocol.Page, error) {
+func readBatch(reader move.Reader, span kvkey.Span, resume []byte) (protocol.Page, error) {
 	batch := protocol.Page{Boundary: resume}
 	for byteCount := 0; byteCount < transferBatchBytes; {
 		page, err := move.ReadPage(reader, span, batch.Boundary)
@@ -143,9 +146,9 @@ func (s *Service) importRows(ctx context.Context, planned topology.Move, pairs [
 		lastIndexes[string(pair.Key)] = i
 	}
 	for i, pair := range pairs {
-		routingKey = kv.AppendRoutingKey(routingKey[:0], pair.Key)
+		routingKey = kvkey.AppendRoutingKey(routingKey[:0], pair.Key)
 		if planned.Span.Contains(routingKey) && lastIndexes[string(pair.Key)] == i {
-			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
+			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kvrow.AllColumns, Value: pair.Row})
 		}
 	}
 	for _, chunk := range move.SplitImport(writes) {

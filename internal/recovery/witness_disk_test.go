@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -15,7 +15,7 @@ import (
 func TestS20ZeroLossIsCertifiedOnlyIfTheDiskOfARestartedWitnessIsCurrent(t *testing.T) {
 	for _, disk := range []string{"current", "older", "older after a reboot", "older after two starts", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			options := servertest.Options{Configure: func(_ kv.NodeID, config *server.Config) {
+			options := servertest.Options{Configure: func(_ clusterid.NodeID, config *server.Config) {
 				if disk == "older after a reboot" {
 					config.LogMarker, config.WitnessMarker = nil, nil
 				}
@@ -29,7 +29,7 @@ func checkWitnessRestart(t *testing.T, cluster *servertest.Cluster, disk string)
 	client, lost := cluster.Connect(7), cluster.ListNodes("eu-west")
 	servertest.Execute(t, client, "CREATE TABLE orders (id int PRIMARY KEY) WITH (home_region = 'eu-west', durability = 'region')")
 	servertest.Execute(t, client, "INSERT INTO orders VALUES (1)")
-	witness := servertest.QueryValue[kv.NodeID](t, client,
+	witness := servertest.QueryValue[clusterid.NodeID](t, client,
 		"SELECT min(id) FROM regionsql.ranges, unnest(witnesses) id WHERE id > 3 AND id <> ALL (read_replicas)")
 	olderDisk, separated := cluster.CopyDisk(witness), append(slices.Clone(lost), witness)
 	for _, other := range cluster.ListNodes() {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // restartWithSmallDisk makes node 3 miss entryCount entries of 100 kB, and restarts it with a quarter of its reserve.
@@ -50,54 +50,54 @@ func TestSmallBacklogMayUseTheDiskReserve(t *testing.T) {
 
 func TestGlobalNonVoterWaitsForDiskSpace(t *testing.T) {
 	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
-		c.write(kv.GlobalGroup, 10, 1000)
-		c.waitForReplicas(kv.GlobalGroup, 4)
-		appliedIndex := c.getStatus(4, kv.GlobalGroup).AppliedIndex
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
+		c.write(clusterid.GlobalGroup, 10, 1000)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
+		appliedIndex := c.getStatus(4, clusterid.GlobalGroup).AppliedIndex
 		c.crash(4)
-		c.write(kv.GlobalGroup, 80, 100_000)
+		c.write(clusterid.GlobalGroup, 80, 100_000)
 		var freeBytes atomic.Uint64
 		freeBytes.Store(64 << 20)
 		c.nodes[4].measureDisk = func() (uint64, uint64) { return freeBytes.Load(), 256 << 20 }
 		c.start(4)
-		lacksBacklog := func() bool { return c.getStatus(4, kv.GlobalGroup).AppliedIndex < appliedIndex+10 }
+		lacksBacklog := func() bool { return c.getStatus(4, clusterid.GlobalGroup).AppliedIndex < appliedIndex+10 }
 		c.requireThroughout("node 4 takes no shipment or snapshot", 2*time.Second, lacksBacklog)
 		freeBytes.Store(1 << 30)
 		c.waitUntil("node 4 catches up", time.Minute, func() bool { return !lacksBacklog() })
-		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
 	})
 }
 
 // An extrapolation from the first batch, which is one large entry, would exceed maxUncheckedBacklogBytes.
 func TestSmallGlobalBacklogOfUnevenEntriesMayUseTheDiskReserve(t *testing.T) {
 	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
-		c.write(kv.GlobalGroup, 10, 1000)
-		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
+		c.write(clusterid.GlobalGroup, 10, 1000)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
 		c.crash(4)
-		c.write(kv.GlobalGroup, 1, 1_500_000)
-		c.write(kv.GlobalGroup, 100, 10)
+		c.write(clusterid.GlobalGroup, 1, 1_500_000)
+		c.write(clusterid.GlobalGroup, 100, 10)
 		c.nodes[4].measureDisk = func() (uint64, uint64) { return 64 << 20, 256 << 20 }
 		c.start(4)
-		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
 	})
 }
 
 func TestNearlyFullGlobalNonVoterCatchesUpAfterACrash(t *testing.T) {
 	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
 		var freeBytes atomic.Uint64
 		freeBytes.Store(1 << 30)
 		c.crash(4)
 		c.nodes[4].cacheBytes = 1 << 30 // The memtable then fits all entries, so the engine does not flush by itself.
 		c.nodes[4].measureDisk = func() (uint64, uint64) { return freeBytes.Load(), 256 << 20 }
 		c.start(4)
-		c.write(kv.GlobalGroup, 80, 100_000)
-		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.write(clusterid.GlobalGroup, 80, 100_000)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
 		freeBytes.Store(100 << 20)
 		time.Sleep(2 * time.Second)
 		c.crash(4)
 		c.start(4)
-		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.waitForReplicas(clusterid.GlobalGroup, 4)
 	})
 }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
@@ -69,15 +69,15 @@ func startLoopbackRegion(b *testing.B) (leaders []*latencyMachine) {
 	c := newCluster(b, 1, []int{3})
 	var addresses sync.Map
 	for _, id := range threeVoters {
-		group := regionalGroup + kv.GroupID(id)
-		c.topology.Groups[group] = &topology.Group{ID: group, Voters: []kv.NodeID{id, id%3 + 1, (id+1)%3 + 1}}
+		group := regionalGroup + clusterid.GroupID(id)
+		c.topology.Groups[group] = &topology.Group{ID: group, Voters: []clusterid.NodeID{id, id%3 + 1, (id+1)%3 + 1}}
 	}
 	for _, id := range threeVoters {
 		clock := hlc.NewClock(maxClockOffset)
 		listener, err := transport.TCP{}.Listen("127.0.0.1:0")
 		c.requireNoError(err)
 		addresses.Store(id, listener.Addr().String())
-		network := transport.New(transport.Config{Clock: clock, Resolve: func(node kv.NodeID) string {
+		network := transport.New(transport.Config{Clock: clock, Resolve: func(node clusterid.NodeID) string {
 			address, _ := addresses.LoadOrStore(node, "")
 			return address.(string)
 		}})

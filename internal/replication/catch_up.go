@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // This file applies shipping.Pacer to snapshots and Raft appends.
@@ -16,7 +16,7 @@ import (
 const minBacklogEntryCount = uint64(3 * time.Second / globalCloseInterval)
 
 // awaitCatchUpCredit waits for credit and spends it. The caller does not hold Manager.mu.
-func (g *Group) awaitCatchUpCredit(node kv.NodeID, byteCount int) (err error) {
+func (g *Group) awaitCatchUpCredit(node clusterid.NodeID, byteCount int) (err error) {
 	g.manager.lock()
 	defer g.manager.mu.Unlock()
 	for err == nil && g.pacer.RequestCredit(node) <= 0 {

@@ -3,8 +3,8 @@ package replication
 import (
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -54,7 +54,7 @@ func inferCeiling(data []byte) hlc.Timestamp {
 
 // isCeilingWithheld reports whether the ceiling follows the global log instead of this node's clock.
 func (m *Manager) isCeilingWithheld() bool {
-	return !m.ceilings.followsClock && (len(m.topology.Groups) == 0 || m.topology.Groups[kv.GlobalGroup] != nil)
+	return !m.ceilings.followsClock && (len(m.topology.Groups) == 0 || m.topology.Groups[clusterid.GlobalGroup] != nil)
 }
 
 // closeEarlierTerms lets bounded-stale reads continue while a withheld ceiling keeps this leader from a lease.

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/storage/wal"
 )
 
 // clearCeiling leaves a stopped node without a ceiling, as a log of format version 3 is.
-func (c *cluster) clearCeiling(id kv.NodeID) {
+func (c *cluster) clearCeiling(id clusterid.NodeID) {
 	log, err := wal.Open(wal.Options{FS: c.nodes[id].disk, Directory: "/wal", SegmentSize: 32 << 10},
 		func(wal.Position, []byte) error { return nil })
 	c.requireNoError(err)

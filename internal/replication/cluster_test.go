@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	regionalGroup  kv.GroupID = 2
-	maxClockOffset            = 50 * time.Millisecond
-	wanRoundTrip              = 100 * time.Millisecond
+	regionalGroup  clusterid.GroupID = 2
+	maxClockOffset                   = 50 * time.Millisecond
+	wanRoundTrip                     = 100 * time.Millisecond
 )
 
 // cluster runs managers on an in-memory network and in-memory disks. Only the test's goroutine may
@@ -39,12 +39,12 @@ type cluster struct {
 	network   *memnet.Network
 	maxOffset time.Duration
 	topology  *topology.Topology
-	nodes     map[kv.NodeID]*testNode
-	histories map[kv.GroupID]*history
+	nodes     map[clusterid.NodeID]*testNode
+	histories map[clusterid.GroupID]*history
 }
 
 type testNode struct {
-	id               kv.NodeID
+	id               clusterid.NodeID
 	disk             *vfs.MemFS
 	skew             time.Duration
 	marker           LogMarker // survives crash, but not reboot
@@ -60,7 +60,7 @@ type testNode struct {
 	hasFailed        atomic.Bool
 	measureDisk      func() (freeBytes, reservedBytes uint64)
 	cacheBytes       int64
-	machines         sync.Map     // kv.GroupID to *testMachine
+	machines         sync.Map     // clusterid.GroupID to *testMachine
 	witnessedClosed  atomic.Int64 // the last report of Config.OnWitnessSync
 
 	// nil while the node is down
@@ -83,13 +83,13 @@ func runCluster(t *testing.T, seed uint64, regionSizes []int, test func(*testing
 func newCluster(t testing.TB, seed uint64, regionSizes []int) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: memnet.New(seed), maxOffset: maxClockOffset,
-		topology: &topology.Topology{Nodes: map[kv.NodeID]*topology.Node{}, Groups: map[kv.GroupID]*topology.Group{}},
-		nodes:    map[kv.NodeID]*testNode{}, histories: map[kv.GroupID]*history{},
+		topology: &topology.Topology{Nodes: map[clusterid.NodeID]*topology.Node{}, Groups: map[clusterid.GroupID]*topology.Group{}},
+		nodes:    map[clusterid.NodeID]*testNode{}, histories: map[clusterid.GroupID]*history{},
 	}
 	for i, size := range regionSizes {
 		c.topology.Regions = append(c.topology.Regions, string(rune('a'+i)))
 		for range size {
-			node := &topology.Node{ID: kv.NodeID(len(c.nodes) + 1), Region: kv.RegionID(i + 1)}
+			node := &topology.Node{ID: clusterid.NodeID(len(c.nodes) + 1), Region: clusterid.RegionID(i + 1)}
 			for _, other := range c.topology.Nodes {
 				if other.Region != node.Region {
 					c.network.SetRoundTrip(transporttest.GetHostName(node.ID), transporttest.GetHostName(other.ID), wanRoundTrip)
@@ -117,10 +117,10 @@ func (c *cluster) requireNoError(err error) {
 	}
 }
 
-func (c *cluster) listNodes() []kv.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
+func (c *cluster) listNodes() []clusterid.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 
 // start starts the given nodes, or all nodes, unless they are running.
-func (c *cluster) start(ids ...kv.NodeID) {
+func (c *cluster) start(ids ...clusterid.NodeID) {
 	if len(ids) == 0 {
 		ids = c.listNodes()
 	}
@@ -152,7 +152,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 			n.machines.Store(placement.ID, machine)
 			return machine
 		},
-		CloseStateMachine: func(group kv.GroupID) { n.machines.Delete(group) },
+		CloseStateMachine: func(group clusterid.GroupID) { n.machines.Delete(group) },
 		OnWitnessSync:     func(synced []witness.Progress) { n.witnessedClosed.Store(int64(synced[0].Closed)) },
 		CheckRecoverable:  func() error { return nil },
 		OnStorageError: func(err error) {
@@ -188,13 +188,13 @@ func (n *testNode) delayTableSync(operation errorfs.Op) error {
 }
 
 // copyDisk returns the disk as a power loss would leave it: with a random part of the unsynced writes.
-func (c *cluster) copyDisk(id kv.NodeID) *vfs.MemFS {
+func (c *cluster) copyDisk(id clusterid.NodeID) *vfs.MemFS {
 	return c.nodes[id].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(2) * 50, RNG: c.random})
 }
 
 // crash cuts the power of the nodes that are running.
-func (c *cluster) crash(ids ...kv.NodeID) {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id kv.NodeID) bool { return c.nodes[id].manager == nil })
+func (c *cluster) crash(ids ...clusterid.NodeID) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id clusterid.NodeID) bool { return c.nodes[id].manager == nil })
 	for _, id := range ids {
 		n := c.nodes[id]
 		n.manager.stop()
@@ -211,29 +211,29 @@ func (c *cluster) crash(ids ...kv.NodeID) {
 }
 
 // reboot is crash with the loss of the markers.
-func (c *cluster) reboot(ids ...kv.NodeID) {
+func (c *cluster) reboot(ids ...clusterid.NodeID) {
 	c.crash(ids...)
 	for _, id := range ids {
 		c.nodes[id].marker, c.nodes[id].witnessMarker = LogMarker{}, WitnessMarker{}
 	}
 }
 
-func (c *cluster) wipe(id kv.NodeID) {
+func (c *cluster) wipe(id clusterid.NodeID) {
 	c.crash(id)
 	c.nodes[id].disk = vfs.NewCrashableMem()
 }
 
-func (c *cluster) block(from, to kv.NodeID) {
+func (c *cluster) block(from, to clusterid.NodeID) {
 	c.network.SetBlocked(transporttest.GetHostName(from), transporttest.GetHostName(to), true)
 }
 
-func (c *cluster) disconnect(first, second kv.NodeID) {
+func (c *cluster) disconnect(first, second clusterid.NodeID) {
 	c.block(first, second)
 	c.block(second, first)
 }
 
 // isolate cuts the given nodes off from all others.
-func (c *cluster) isolate(ids ...kv.NodeID) {
+func (c *cluster) isolate(ids ...clusterid.NodeID) {
 	for _, id := range ids {
 		for other := range c.nodes {
 			if !slices.Contains(ids, other) {
@@ -244,12 +244,12 @@ func (c *cluster) isolate(ids ...kv.NodeID) {
 }
 
 // createGroup starts all nodes, creates a group, and waits until its preferred leader serves.
-func (c *cluster) createGroup(id kv.GroupID, voters []kv.NodeID, readReplicas ...kv.NodeID) {
+func (c *cluster) createGroup(id clusterid.GroupID, voters []clusterid.NodeID, readReplicas ...clusterid.NodeID) {
 	c.t.Helper()
 	c.start()
 	c.histories[id] = newHistory(c.t)
 	placement := &topology.Group{ID: id, Voters: voters, ReadReplicas: readReplicas}
-	if id == kv.GlobalGroup {
+	if id == clusterid.GlobalGroup {
 		for _, voter := range voters {
 			c.requireNoError(c.nodes[voter].manager.Bootstrap(id, voters))
 		}
@@ -262,7 +262,7 @@ func (c *cluster) createGroup(id kv.GroupID, voters []kv.NodeID, readReplicas ..
 	c.waitUntil("the preferred leader serves", 3*time.Second, c.getMachine(voters[0], id).read)
 }
 
-func (c *cluster) moveGroup(id kv.GroupID, voters []kv.NodeID, readReplicas ...kv.NodeID) {
+func (c *cluster) moveGroup(id clusterid.GroupID, voters []clusterid.NodeID, readReplicas ...clusterid.NodeID) {
 	placement := *c.topology.Groups[id]
 	placement.Voters, placement.ReadReplicas = voters, readReplicas
 	placement.Version++
@@ -279,13 +279,13 @@ func (c *cluster) publishPlacement(placement *topology.Group) {
 	}
 }
 
-func (c *cluster) getMachine(id kv.NodeID, group kv.GroupID) *testMachine {
+func (c *cluster) getMachine(id clusterid.NodeID, group clusterid.GroupID) *testMachine {
 	value, _ := c.nodes[id].machines.Load(group)
 	machine, _ := value.(*testMachine)
 	return machine
 }
 
-func (c *cluster) getStatus(id kv.NodeID, group kv.GroupID) GroupStatus {
+func (c *cluster) getStatus(id clusterid.NodeID, group clusterid.GroupID) GroupStatus {
 	for _, status := range c.nodes[id].manager.GetStatus() {
 		if status.Group == group {
 			return status
@@ -295,20 +295,20 @@ func (c *cluster) getStatus(id kv.NodeID, group kv.GroupID) GroupStatus {
 }
 
 // inspectGroup calls inspect with the manager's mutex held.
-func (c *cluster) inspectGroup(id kv.NodeID, group kv.GroupID, inspect func(*Group)) {
+func (c *cluster) inspectGroup(id clusterid.NodeID, group clusterid.GroupID, inspect func(*Group)) {
 	m := c.nodes[id].manager
 	m.lock()
 	defer m.mu.Unlock()
 	inspect(m.groups[group])
 }
 
-func (c *cluster) getMemberID(id kv.NodeID, group kv.GroupID) (member uint64) {
+func (c *cluster) getMemberID(id clusterid.NodeID, group clusterid.GroupID) (member uint64) {
 	c.inspectGroup(id, group, func(g *Group) { member = g.member.id })
 	return member
 }
 
 // findLeader tries a read on every replica, and returns one that serves it, or nil.
-func (c *cluster) findLeader(group kv.GroupID) (leader *testMachine) {
+func (c *cluster) findLeader(group clusterid.GroupID) (leader *testMachine) {
 	for id := range c.nodes {
 		if machine := c.getMachine(id, group); machine != nil && machine.read() {
 			leader = machine
@@ -343,7 +343,7 @@ func (c *cluster) requireThroughout(description string, duration time.Duration, 
 }
 
 // write commits count entries of size bytes, with retries.
-func (c *cluster) write(group kv.GroupID, count, size int) {
+func (c *cluster) write(group clusterid.GroupID, count, size int) {
 	c.t.Helper()
 	for range count {
 		c.waitUntil("a write commits", 10*time.Second, func() bool {
@@ -354,22 +354,22 @@ func (c *cluster) write(group kv.GroupID, count, size int) {
 }
 
 // waitForReplicas waits until the given nodes have applied every acknowledged write.
-func (c *cluster) waitForReplicas(group kv.GroupID, ids ...kv.NodeID) {
+func (c *cluster) waitForReplicas(group clusterid.GroupID, ids ...clusterid.NodeID) {
 	c.t.Helper()
 	var expected uint64
 	h := c.histories[group]
 	h.update(func() { expected = h.acknowledgedIndex })
 	c.waitUntil("the replicas catch up", 10*time.Second, func() bool {
-		return !slices.ContainsFunc(ids, func(id kv.NodeID) bool { return c.getStatus(id, group).AppliedIndex < expected })
+		return !slices.ContainsFunc(ids, func(id clusterid.NodeID) bool { return c.getStatus(id, group).AppliedIndex < expected })
 	})
 }
 
 // waitForPlacement waits until the group's members and leader are those of the topology.
-func (c *cluster) waitForPlacement(group kv.GroupID) {
+func (c *cluster) waitForPlacement(group clusterid.GroupID) {
 	c.t.Helper()
 	voters := c.topology.Groups[group].Voters
 	c.waitUntil("the group converges to its placement", 30*time.Second, func() bool {
-		return c.getMachine(voters[0], group).read() && !slices.ContainsFunc(voters, func(id kv.NodeID) bool {
+		return c.getMachine(voters[0], group).read() && !slices.ContainsFunc(voters, func(id clusterid.NodeID) bool {
 			status := c.getStatus(id, group)
 			return status.Role == RoleLearner || status.Leader != voters[0] || !slices.Equal(status.Voters, slices.Sorted(slices.Values(voters)))
 		})
@@ -377,7 +377,7 @@ func (c *cluster) waitForPlacement(group kv.GroupID) {
 }
 
 // dropFlushedEntries flushes the nodes' engines and drops every flushed entry from their memory.
-func (c *cluster) dropFlushedEntries(ids ...kv.NodeID) {
+func (c *cluster) dropFlushedEntries(ids ...clusterid.NodeID) {
 	for _, id := range ids {
 		n := c.nodes[id]
 		c.requireNoError(n.engine.Flush())

@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
@@ -18,7 +18,7 @@ import (
 
 // Config holds the dependencies of a Manager.
 type Config struct {
-	Node      kv.NodeID
+	Node      clusterid.NodeID
 	Clock     *hlc.Clock
 	Transport *transport.Transport
 	Engine    *storage.Engine
@@ -51,7 +51,7 @@ type Config struct {
 	OpenStateMachine func(*topology.Group, *Group) StateMachine
 	// CloseStateMachine is called after the last call to a state machine whose data is about to be
 	// destroyed. Manager.Close does not call it.
-	CloseStateMachine func(kv.GroupID)
+	CloseStateMachine func(clusterid.GroupID)
 	// OnWitnessSync, unless nil, receives the closed timestamps that a sync of the witnessed logs has made
 	// durable (X1). It must not block or retain its argument.
 	OnWitnessSync func([]witness.Progress)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // A LogMarker proves only that a log has every frame that was written at its path, on its machine. This file detects
@@ -18,7 +18,7 @@ import (
 
 // confirmationRecord holds observation.confirmations. It is repeated before each truncation.
 type confirmationRecord struct {
-	node          kv.NodeID
+	node          clusterid.NodeID
 	confirmations []diskProgress
 }
 

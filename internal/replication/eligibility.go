@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport"
 )
 
@@ -83,7 +83,7 @@ func (m *Manager) detectRegionPartition() {
 }
 
 // listNeighbours returns the nodes of this region with which this node compares its latency.
-func (m *Manager) listNeighbours() (neighbours []kv.NodeID) {
+func (m *Manager) listNeighbours() (neighbours []clusterid.NodeID) {
 	for _, node := range m.observerNodes {
 		if m.isInLocalRegion(node) {
 			neighbours = append(neighbours, node)
@@ -97,7 +97,7 @@ func (m *Manager) listNeighbours() (neighbours []kv.NodeID) {
 func (l *leadership) chooseSuccessor() (successor uint64) {
 	m := l.member
 	own, best := m.manager.getEligibility(m.group), ineligible
-	var bestRegion kv.RegionID
+	var bestRegion clusterid.RegionID
 	for _, node := range l.group.placement.Voters {
 		region := m.manager.getRegion(node)
 		if best > ineligible && region != bestRegion {

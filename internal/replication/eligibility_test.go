@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 func TestLeaderWithAStalledStoreHandsOver(t *testing.T) {
@@ -29,7 +29,7 @@ func TestLeaderWithAStalledStoreHandsOver(t *testing.T) {
 
 func TestHealthNamesTheGroupAndTheNodesAtFault(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		expectHealth := func(node kv.NodeID, expected ...GroupHealth) {
+		expectHealth := func(node clusterid.NodeID, expected ...GroupHealth) {
 			t.Helper()
 			time.Sleep(5 * time.Second)
 			if groups := c.nodes[node].manager.GetHealth().Groups; !reflect.DeepEqual(groups, expected) {
@@ -38,13 +38,13 @@ func TestHealthNamesTheGroupAndTheNodesAtFault(t *testing.T) {
 		}
 		expectHealth(1)
 		c.crash(3)
-		expectHealth(1, GroupHealth{Group: regionalGroup, MissingVoters: []kv.NodeID{3}})
+		expectHealth(1, GroupHealth{Group: regionalGroup, MissingVoters: []clusterid.NodeID{3}})
 		expectHealth(2)
 		c.reboot(2)
 		c.start(2)
 		expectHealth(1, GroupHealth{Group: regionalGroup, IsUnavailable: true})
 		expectHealth(2, GroupHealth{
-			Group: regionalGroup, IsUnavailable: true, WithholdsVote: true, AwaitedNodes: []kv.NodeID{3},
+			Group: regionalGroup, IsUnavailable: true, WithholdsVote: true, AwaitedNodes: []clusterid.NodeID{3},
 		})
 	})
 }

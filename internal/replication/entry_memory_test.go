@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/testutil"
 )
@@ -39,9 +39,9 @@ func TestSmallEntriesDoNotAliasALargeEnvelope(t *testing.T) {
 func TestReplicasWithStalledStoresBoundTheirBacklog(t *testing.T) {
 	runCluster(t, 1, []int{4}, func(t *testing.T, c *cluster) {
 		const maxSize, entrySize = 200_000, 10_000
-		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
 		c.createGroup(regionalGroup, threeVoters, 4)
-		stalledNodes := []kv.NodeID{3, 4}
+		stalledNodes := []clusterid.NodeID{3, 4}
 		for _, id := range c.listNodes() {
 			c.inspectGroup(id, regionalGroup, func(g *Group) { g.manager.storeBacklog.maxSize = maxSize })
 		}
@@ -54,8 +54,8 @@ func TestReplicasWithStalledStoresBoundTheirBacklog(t *testing.T) {
 			c.write(regionalGroup, 1, entrySize)
 			time.Sleep(tickInterval)
 		}
-		c.write(kv.GlobalGroup, 1, 10)
-		c.waitForReplicas(kv.GlobalGroup, stalledNodes...)
+		c.write(clusterid.GlobalGroup, 1, 10)
+		c.waitForReplicas(clusterid.GlobalGroup, stalledNodes...)
 		for _, id := range stalledNodes {
 			c.inspectGroup(id, regionalGroup, func(g *Group) {
 				if size := g.getUnflushedSize(); size > maxSize+2*entrySize || !g.manager.storeBacklog.isExceeded {

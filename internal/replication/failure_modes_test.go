@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // docs/failure-modes.md describes each scenario. The histories check that no closed
@@ -12,7 +12,7 @@ import (
 
 func TestLeaseChangesWithApplyLagAndSlowDisks(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		for _, voters := range [][]kv.NodeID{{2, 3, 1}, {3, 1, 2}, {1, 2, 3}, {3, 2, 1}} {
+		for _, voters := range [][]clusterid.NodeID{{2, 3, 1}, {3, 1, 2}, {1, 2, 3}, {3, 2, 1}} {
 			c.nodes[voters[0]].syncDelay.Store(int64(100 * time.Millisecond))
 			c.getMachine(voters[0], regionalGroup).applyDelay.Store(int64(3 * time.Second))
 			c.write(regionalGroup, 1, 10)
@@ -28,7 +28,7 @@ func TestClosedTimestampAdvancesDuringMembershipChangeWithStalledFollower(t *tes
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		c.getMachine(2, regionalGroup).applyDelay.Store(int64(8 * time.Second))
 		c.nodes[3].syncDelay.Store(int64(100 * time.Millisecond))
-		c.moveGroup(regionalGroup, []kv.NodeID{1, 2, 4})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{1, 2, 4})
 		for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 			c.write(regionalGroup, 1, 10)
 			if lag := c.getMachine(1, regionalGroup).getClosedLag(); lag > time.Second {
@@ -41,13 +41,13 @@ func TestClosedTimestampAdvancesDuringMembershipChangeWithStalledFollower(t *tes
 
 func TestS3ThirdLeaderWritesAboveFirstLeader(t *testing.T) {
 	runWithFastLeaderClock(t, func(t *testing.T, c *cluster) {
-		c.moveGroup(regionalGroup, []kv.NodeID{2, 3, 1})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{2, 3, 1})
 		c.waitUntil("node 2 has the lease", 30*time.Second, func() bool {
 			c.getMachine(1, regionalGroup).read()
 			return c.getMachine(2, regionalGroup).group.HasLease()
 		})
 		c.crash(2)
-		c.moveGroup(regionalGroup, []kv.NodeID{3, 2, 1})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{3, 2, 1})
 		c.waitUntil("node 3 serves", 30*time.Second, c.getMachine(3, regionalGroup).read)
 		c.write(regionalGroup, 1, 10)
 	})

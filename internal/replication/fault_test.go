@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport/transporttest"
 )
 
@@ -23,12 +23,12 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, c *cluster) {
-	groups := []kv.GroupID{kv.GlobalGroup, regionalGroup}
+	groups := []clusterid.GroupID{clusterid.GlobalGroup, regionalGroup}
 	for _, id := range c.listNodes() {
 		c.nodes[id].skew = time.Duration(c.random.Int64N(int64(maxClockOffset) * 9 / 10))
 		c.nodes[id].syncDelay.Store(c.random.Int64N(int64(10 * time.Millisecond)))
 	}
-	c.createGroup(kv.GlobalGroup, []kv.NodeID{1, 5, 7})
+	c.createGroup(clusterid.GlobalGroup, []clusterid.NodeID{1, 5, 7})
 	c.createGroup(regionalGroup, threeVoters, 5, 6, 7)
 
 	ctx, stopClients := context.WithCancel(t.Context())
@@ -65,11 +65,13 @@ func runRandomFaults(t *testing.T, c *cluster) {
 	stopClients()
 	for _, group := range groups {
 		c.write(group, 1, 10)
-		c.waitForReplicas(group, append([]kv.NodeID{5, 6, 7}, c.topology.Groups[group].Voters...)...)
+		c.waitForReplicas(group, append([]clusterid.NodeID{5, 6, 7}, c.topology.Groups[group].Voters...)...)
 	}
 }
 
-func (c *cluster) drawNode() kv.NodeID { return kv.NodeID(1 + c.random.IntN(len(c.nodes))) }
+func (c *cluster) drawNode() clusterid.NodeID {
+	return clusterid.NodeID(1 + c.random.IntN(len(c.nodes)))
+}
 
 func (c *cluster) damageRandomDisk() {
 	id := c.drawNode()
@@ -124,11 +126,11 @@ func (c *cluster) injectRandomFault() {
 		c.start()
 		c.dropFlushedEntries(c.listNodes()...)
 	case 7:
-		voters := []kv.NodeID{1, 2, 3, 4}
+		voters := []clusterid.NodeID{1, 2, 3, 4}
 		c.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 		c.moveGroup(regionalGroup, voters[:3], 5, 6, 7)
-		globalVoters := []kv.NodeID{voters[0], kv.NodeID(5 + c.random.IntN(2)), 7, voters[1], voters[2]}
-		c.moveGroup(kv.GlobalGroup, globalVoters[:3+2*c.random.IntN(2)])
+		globalVoters := []clusterid.NodeID{voters[0], clusterid.NodeID(5 + c.random.IntN(2)), 7, voters[1], voters[2]}
+		c.moveGroup(clusterid.GlobalGroup, globalVoters[:3+2*c.random.IntN(2)])
 	case 8:
 		if leader := c.findLeader(regionalGroup); leader != nil {
 			c.isolate(leader.node)

@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -32,10 +32,10 @@ type LogState struct {
 }
 
 // DescribeLogs returns the state of this node's replicas, and the topology that they follow.
-func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
+func (m *Manager) DescribeLogs() (map[clusterid.GroupID]LogState, *topology.Topology) {
 	m.lock()
 	defer m.mu.Unlock()
-	states := map[kv.GroupID]LogState{}
+	states := map[clusterid.GroupID]LogState{}
 	for id, g := range m.groups {
 		state := LogState{
 			IsFenced: g.isFenced, IsLeader: g.HasLease() && !g.getHealth().IsUnavailable, LeaderTerm: g.leaderTerm,
@@ -105,7 +105,7 @@ func (g *Group) appendFromLog(log *raftLog, lastIndex uint64) {
 }
 
 // lockFencedGroup begins an event, unless it returns an error.
-func (m *Manager) lockFencedGroup(id kv.GroupID) (*Group, error) {
+func (m *Manager) lockFencedGroup(id clusterid.GroupID) (*Group, error) {
 	if !m.lockIfRunning() {
 		return nil, ErrStopped
 	}
@@ -123,7 +123,7 @@ var ErrOtherGlobalFence = errors.New("another recovery of the global group has t
 // lockFencedGlobalGroup checks fenceTime under the mutex. Otherwise the source of one recovery could start a second
 // log with the term of the next.
 func (m *Manager) lockFencedGlobalGroup(fenceTime hlc.Timestamp) (*Group, error) {
-	g, err := m.lockFencedGroup(kv.GlobalGroup)
+	g, err := m.lockFencedGroup(clusterid.GlobalGroup)
 	if err == nil && m.topology.GetGlobalFence().Time != fenceTime {
 		m.mu.Unlock()
 		return nil, ErrOtherGlobalFence
@@ -133,7 +133,7 @@ func (m *Manager) lockFencedGlobalGroup(fenceTime hlc.Timestamp) (*Group, error)
 
 // ApplyWholeLog makes a fenced voter apply the entries that it does not know to be committed. The lost leader may
 // have acknowledged them. The caller has checked that no replica knows of a later leader.
-func (m *Manager) ApplyWholeLog(id kv.GroupID) error {
+func (m *Manager) ApplyWholeLog(id clusterid.GroupID) error {
 	g, err := m.lockFencedGroup(id)
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/replication/witness"
@@ -22,7 +22,7 @@ import (
 const maxFetchSize = 2 << 20
 
 type fetchRequest struct {
-	group         kv.GroupID
+	group         clusterid.GroupID
 	previousIndex uint64
 }
 
@@ -86,13 +86,13 @@ type entryFetcher struct {
 	manager   *Manager
 	placement *topology.Group
 	// nodes begins with the one that last had entries.
-	nodes []kv.NodeID
+	nodes []clusterid.NodeID
 }
 
 func (m *Manager) newEntryFetcher(placement *topology.Group) *entryFetcher {
 	others := slices.DeleteFunc(listExportNodes(placement),
-		func(node kv.NodeID) bool { return node == m.config.Node })
-	return &entryFetcher{m, placement, append([]kv.NodeID{m.config.Node}, others...)}
+		func(node clusterid.NodeID) bool { return node == m.config.Node })
+	return &entryFetcher{m, placement, append([]clusterid.NodeID{m.config.Node}, others...)}
 }
 
 // fetchAfter returns entries that follow index. If no node has them, it returns the later checkpoints of the standbys.
@@ -110,7 +110,7 @@ func (f *entryFetcher) fetchAfter(ctx context.Context, index uint64) (_ *shippin
 	return nil, checkpoints
 }
 
-func (f *entryFetcher) callNode(ctx context.Context, node kv.NodeID, request fetchRequest) (*fetchReply, error) {
+func (f *entryFetcher) callNode(ctx context.Context, node clusterid.NodeID, request fetchRequest) (*fetchReply, error) {
 	m := f.manager
 	if node == m.config.Node {
 		return m.readRetainedEntries(request), nil
@@ -126,7 +126,7 @@ func (f *entryFetcher) callNode(ctx context.Context, node kv.NodeID, request fet
 }
 
 // fetchDroppedEntries brings the replica to baseIndex, through which source has dropped its entries.
-func (g *Group) fetchDroppedEntries(source kv.NodeID, baseIndex uint64) {
+func (g *Group) fetchDroppedEntries(source clusterid.NodeID, baseIndex uint64) {
 	m := g.manager
 	if !g.isListedAsStandby() || g.feed.GetLastIndex() == 0 {
 		g.startSnapshotFetch(source)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport/transporttest"
 )
@@ -16,7 +16,7 @@ import (
 // leaseReader uses the follower lease of one node every millisecond, and checks it each time.
 type leaseReader struct {
 	cluster *cluster
-	node    kv.NodeID
+	node    clusterid.NodeID
 	clock   *hlc.Clock
 	isValid atomic.Bool
 }
@@ -169,7 +169,7 @@ func TestS26TransferWaitsForTheLeases(t *testing.T) {
 	runLeaseCluster(t, longLeaseClockOffset, func(t *testing.T, c *cluster, _ *leaseReader) {
 		time.Sleep(2 * stabilizationDelay)
 		c.isolate(3)
-		c.moveGroup(regionalGroup, []kv.NodeID{2, 1, 3}, 4)
+		c.moveGroup(regionalGroup, []clusterid.NodeID{2, 1, 3}, 4)
 		c.waitUntil("node 2 leads", 5*time.Second, c.getMachine(2, regionalGroup).read)
 		c.measureWrites(100 * time.Millisecond)
 	})
@@ -187,7 +187,7 @@ func TestS26LeaseOutlastsTheMembership(t *testing.T) {
 
 func TestReplacementOfALeaseHolderStallsNoWriteForLong(t *testing.T) {
 	runLeaseCluster(t, maxClockOffset, func(t *testing.T, c *cluster, _ *leaseReader) {
-		c.moveGroup(regionalGroup, []kv.NodeID{1, 2, 4})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{1, 2, 4})
 		if stalls := c.measureWrites(3 * time.Second); len(stalls) > 1 || slices.Max(append(stalls, 0)) > 150*time.Millisecond {
 			t.Errorf("got the stalls %v", stalls)
 		}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"math"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/replication/witness"
 )
@@ -40,7 +40,7 @@ func (m *Manager) handleGlobalSync(lastIndex uint64) {
 	if !m.lockIfRunning() {
 		return
 	}
-	if g := m.groups[kv.GlobalGroup]; g != nil {
+	if g := m.groups[clusterid.GlobalGroup]; g != nil {
 		g.syncedIndex = min(lastIndex, g.loggedIndex)
 		g.markChanged()
 	}
@@ -49,7 +49,7 @@ func (m *Manager) handleGlobalSync(lastIndex uint64) {
 
 // readGlobalEntries returns the synced entries that continue the checkpoint at index.
 func (m *Manager) readGlobalEntries(index uint64) (shipping.Shipment, error) {
-	entries, _, err := m.witnessStore.Read(kv.GlobalGroup, index+1, math.MaxInt)
+	entries, _, err := m.witnessStore.Read(clusterid.GlobalGroup, index+1, math.MaxInt)
 	if errors.Is(err, witness.ErrNotRetained) {
 		err = nil
 	}
@@ -82,7 +82,7 @@ func (g *Group) appendStoredEntries(stored *shipping.Shipment) {
 
 // dropGlobalEntries waits for the disk, so that no entry of an earlier log can follow the next snapshot (S21).
 func (m *Manager) dropGlobalEntries() error {
-	m.witnessStore.Drop(kv.GlobalGroup)
+	m.witnessStore.Drop(clusterid.GlobalGroup)
 	select {
 	case <-m.witnessStore.StartSync():
 		return nil

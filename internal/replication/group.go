@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/storage"
@@ -19,7 +19,7 @@ import (
 // Group is this node's replica of one group. Its exported methods, except Preload, take no lock.
 type Group struct {
 	manager *Manager
-	id      kv.GroupID
+	id      clusterid.GroupID
 	store   *storage.GroupStore
 	logger  *slog.Logger
 	ctx     context.Context // cancelled when the replica stops
@@ -105,7 +105,7 @@ func (g *Group) WakeUrgently() {
 }
 
 // Leader returns the last known leader, or zero.
-func (g *Group) Leader() kv.NodeID { return kv.NodeID(g.leaderHint.Load()) }
+func (g *Group) Leader() clusterid.NodeID { return clusterid.NodeID(g.leaderHint.Load()) }
 
 // LeadTime returns how far ahead of its HLC the leader of the global group must stamp an entry for
 // every healthy replica to apply the next one before its own HLC passes that stamp.
@@ -130,9 +130,9 @@ func (g *Group) NoteExportWait() {
 	}
 }
 
-func (g *Group) isGlobal() bool { return g.id == kv.GlobalGroup }
+func (g *Group) isGlobal() bool { return g.id == clusterid.GlobalGroup }
 
-func (g *Group) isListedAsVoter(node kv.NodeID) bool {
+func (g *Group) isListedAsVoter(node clusterid.NodeID) bool {
 	return slices.Contains(g.placement.Voters, node)
 }
 
@@ -152,7 +152,7 @@ func (g *Group) markChanged() {
 	}
 }
 
-func (g *Group) sendControl(to kv.NodeID, body messageBody) {
+func (g *Group) sendControl(to clusterid.NodeID, body messageBody) {
 	g.manager.send(to, controlStream, g.id, body, 0)
 }
 
@@ -226,7 +226,7 @@ func (g *Group) appendCommitted(data []byte) {
 func (g *Group) getUnappliedSize() int { return g.feed.GetSizeAfter(g.appliedIndex) }
 
 // observeLeader updates the hint from a report that leader, or an unknown node if zero, leads term.
-func (g *Group) observeLeader(leader kv.NodeID, term uint64) {
+func (g *Group) observeLeader(leader clusterid.NodeID, term uint64) {
 	if term > g.leaderTerm {
 		g.leadEstimator.reset()
 	} else if term < g.leaderTerm || leader == 0 {

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Health describes the faults that this node's replication knows of. The zero value is healthy.
@@ -21,17 +21,17 @@ type Health struct {
 
 // GroupHealth describes the faults of a group, as this node's replica sees them.
 type GroupHealth struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	// IsUnavailable is set while the replica neither leads with a quorum nor receives the group's log.
 	IsUnavailable bool
 	// WithholdsVote is set while the member waits for a check of its disk (S12), which AwaitedNodes have not answered.
 	WithholdsVote bool
-	AwaitedNodes  []kv.NodeID
+	AwaitedNodes  []clusterid.NodeID
 	// IsRejoining is set while the group counts on a vote or a copy that this node has lost, and not yet regained.
 	IsRejoining bool
 	// MissingVoters lists the voters of the topology that are not live members. Only a leader knows them.
 	// A follower lists itself while it is a lagging voter.
-	MissingVoters []kv.NodeID
+	MissingVoters []clusterid.NodeID
 }
 
 // GetHealth returns the faults of this node and of its groups. transport.Transport.GetStats has those of its links.
@@ -71,13 +71,13 @@ func (g *Group) getHealth() GroupHealth {
 		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasDiskCheckResult)
 	}
 	if m := g.member; m != nil && m.isLaggingVoter() {
-		health.MissingVoters = []kv.NodeID{getNode(m.id)}
+		health.MissingVoters = []clusterid.NodeID{getNode(m.id)}
 	}
 	return health
 }
 
 // isRejoining also covers an outgoing voter, which the topology no longer lists, and which may have no replica.
-func (m *Manager) isRejoining(id kv.GroupID) bool {
+func (m *Manager) isRejoining(id clusterid.GroupID) bool {
 	g := m.groups[id]
 	if g != nil && (g.isFenced || g.isCompleteVoter()) {
 		return false
@@ -91,7 +91,7 @@ func (g *Group) isCompleteVoter() bool {
 }
 
 // detectLostMember notes a heartbeat for a Raft identity that this node neither has nor is about to create.
-func (m *Manager) detectLostMember(group kv.GroupID, message *raftMessage) {
+func (m *Manager) detectLostMember(group clusterid.GroupID, message *raftMessage) {
 	if message.Type != raftpb.MsgHeartbeat || message.To == makeMemberID(m.config.Node, m.disk) {
 		return
 	}

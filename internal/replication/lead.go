@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 const (
@@ -44,7 +44,7 @@ func splitProposalTimestamp(stamped []byte) (hlc.Timestamp, []byte) {
 type leadEstimator struct {
 	currentMaximum time.Duration
 	maxima         []time.Duration
-	reports        map[kv.NodeID]receivedLag
+	reports        map[clusterid.NodeID]receivedLag
 }
 
 type receivedLag struct{ lag, receivedAt time.Duration }
@@ -54,9 +54,9 @@ func (e *leadEstimator) reset() { *e = leadEstimator{} }
 
 func (e *leadEstimator) addSample(lag time.Duration) { e.currentMaximum = max(e.currentMaximum, lag) }
 
-func (e *leadEstimator) addReport(from kv.NodeID, lag, now time.Duration) {
+func (e *leadEstimator) addReport(from clusterid.NodeID, lag, now time.Duration) {
 	if e.reports == nil {
-		e.reports = map[kv.NodeID]receivedLag{}
+		e.reports = map[clusterid.NodeID]receivedLag{}
 	}
 	e.reports[from] = receivedLag{lag, now}
 }
@@ -105,7 +105,7 @@ func (g *Group) updateLead() {
 // getReportedLag returns the highest lag of a healthy replica.
 func (g *Group) getReportedLag() (highest time.Duration) {
 	m, reports := g.manager, g.leadEstimator.reports
-	lowestByRegion := map[kv.RegionID]time.Duration{}
+	lowestByRegion := map[clusterid.RegionID]time.Duration{}
 	for node, report := range reports {
 		if m.now >= report.receivedAt+lagReportTimeout {
 			delete(reports, node)

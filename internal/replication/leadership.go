@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/shipping"
 )
 
@@ -40,7 +40,7 @@ type leadership struct {
 	// floor is at or above every timestamp that a predecessor served or closed (S3).
 	floor           hlc.Timestamp
 	followers       map[uint64]*follower
-	joinRequests    map[kv.NodeID]uint64
+	joinRequests    map[clusterid.NodeID]uint64
 	uncommittedSize int
 	pendingClosed   shipping.ClosedQueue
 	// membershipIndex is the last entry that may be a membership change.
@@ -76,7 +76,7 @@ func (m *member) startLeadership(term uint64) {
 	l := &leadership{
 		group: m.group, member: m, term: term, electedAt: m.manager.now,
 		firstIndex: index, lastIndex: index, membershipIndex: index,
-		followers: map[uint64]*follower{}, joinRequests: map[kv.NodeID]uint64{},
+		followers: map[uint64]*follower{}, joinRequests: map[clusterid.NodeID]uint64{},
 	}
 	switch {
 	case m.group.isGlobal():

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/transporttest"
 )
@@ -137,7 +137,7 @@ func TestS3FailedTransferNeverResumesTheLease(t *testing.T) {
 		time.Sleep(2 * stabilizationDelay)
 		term := c.getStatus(1, regionalGroup).Term
 		c.block(1, 2) // delays the request to campaign
-		c.moveGroup(regionalGroup, []kv.NodeID{2, 1, 3})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{2, 1, 3})
 		c.waitUntil("node 1 gives up its lease", time.Second, func() bool { return c.findLeader(regionalGroup) == nil })
 		c.write(regionalGroup, 1, 10)
 		if c.getStatus(1, regionalGroup).Term == term {

@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -37,7 +38,7 @@ func (h *history) update(change func()) {
 	change()
 }
 
-func (h *history) checkHash(node kv.NodeID, index uint64, hash uint32) {
+func (h *history) checkHash(node clusterid.NodeID, index uint64, hash uint32) {
 	h.update(func() {
 		if expected, ok := h.hashes[index]; ok && expected != hash {
 			h.t.Errorf("node %d diverges at index %d", node, index)
@@ -60,7 +61,7 @@ func (h *history) checkClosedTimestamps() {
 // testMachine stores each entry as a row, with a running checksum as its checkpoint. An entry is a
 // timestamp followed by padding.
 type testMachine struct {
-	node    kv.NodeID
+	node    clusterid.NodeID
 	clock   *hlc.Clock
 	group   *Group
 	store   *storage.GroupStore
@@ -118,7 +119,7 @@ func (m *testMachine) Restore(install func() error) (uint64, error) {
 		return 0, err
 	}
 	m.index, m.hash = state.Index, 0
-	err = m.store.Scan(storage.AllKeys, false, func(key []byte, row kv.Row, _ hlc.Timestamp) bool {
+	err = m.store.Scan(storage.AllKeys, false, func(key []byte, row kvrow.Row, _ hlc.Timestamp) bool {
 		m.addToHash(key, row)
 		return true
 	})

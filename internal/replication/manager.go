@@ -9,7 +9,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
@@ -40,9 +40,9 @@ type Manager struct {
 	mu                sync.Mutex    // guards the fields below and the protocol state of every group
 	now               time.Duration // monotonic time at which mu was taken
 	topology          *topology.Topology
-	groups            map[kv.GroupID]*Group
-	witnesses         map[kv.GroupID]*groupWitness
-	peers             map[kv.NodeID]*peer
+	groups            map[clusterid.GroupID]*Group
+	witnesses         map[clusterid.GroupID]*groupWitness
+	peers             map[clusterid.NodeID]*peer
 	isDraining        bool
 	dropsReadReplicas bool
 	// These are updated at each tick (eligibility.go).
@@ -57,11 +57,11 @@ type Manager struct {
 	// isTopologyConfirmed is set by ConfirmTopology.
 	isTopologyConfirmed bool
 	// unstartedLogs holds the Raft state of the groups that have not been started, or are fenced.
-	unstartedLogs map[kv.GroupID]*raftLog
+	unstartedLogs map[clusterid.GroupID]*raftLog
 	// lostMemberDeadlines holds, by group, the time until which a leader counts on a former identity of this node.
-	lostMemberDeadlines map[kv.GroupID]time.Duration
+	lostMemberDeadlines map[clusterid.GroupID]time.Duration
 	// storedGroups holds the groups that have data in the engine and have not been started.
-	storedGroups map[kv.GroupID]bool
+	storedGroups map[clusterid.GroupID]bool
 	// unflushedSize counts the bytes committed since the engine was last flushed.
 	unflushedSize int
 	snapshots     snapshotTransfers
@@ -82,11 +82,11 @@ func Open(config Config) (*Manager, error) {
 		reconcileToken: make(chan struct{}, 1),
 		topology:       &topology.Topology{},
 		storeBacklog:   storeBacklog{maxSize: maxStoreBacklogSize},
-		groups:         map[kv.GroupID]*Group{},
-		witnesses:      map[kv.GroupID]*groupWitness{},
+		groups:         map[clusterid.GroupID]*Group{},
+		witnesses:      map[clusterid.GroupID]*groupWitness{},
 		snapshots:      snapshotTransfers{exports: map[uint64]chan chunkRequest{}},
 
-		lostMemberDeadlines: map[kv.GroupID]time.Duration{},
+		lostMemberDeadlines: map[clusterid.GroupID]time.Duration{},
 	}
 	m.grid = tickGrid(ctxtime.GetTickPhase(m.startTime, heartbeatInterval))
 	if err := m.loadStoredGroups(); err != nil {
@@ -251,13 +251,13 @@ func (t tick) crosses(interval time.Duration) bool {
 
 func (t tick) isLate() bool { return t.now-t.previous > tickInterval+maxTickDelay }
 
-func (m *Manager) getRegion(id kv.NodeID) kv.RegionID {
+func (m *Manager) getRegion(id clusterid.NodeID) clusterid.RegionID {
 	if node := m.topology.Nodes[id]; node != nil {
 		return node.Region
 	}
 	return 0
 }
 
-func (m *Manager) isInLocalRegion(id kv.NodeID) bool {
+func (m *Manager) isInLocalRegion(id clusterid.NodeID) bool {
 	return m.getRegion(id) == m.getRegion(m.config.Node)
 }

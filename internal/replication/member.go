@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/shipping"
 )
 
@@ -65,8 +65,8 @@ func (g *Group) startMember(log *raftLog) {
 	m := &member{group: g, manager: g.manager, id: log.member, log: log, lastLedTerm: log.hardState.Term}
 	g.member = m
 	g.mustRejoin = g.mustRejoin || !g.manager.isTopologyConfirmed
-	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
-	m.copiedEnds, m.startedAt = map[kv.NodeID]logEnd{}, g.manager.now
+	m.logEnds, m.minVoterCount = map[clusterid.NodeID]logEnd{}, math.MaxInt
+	m.copiedEnds, m.startedAt = map[clusterid.NodeID]logEnd{}, g.manager.now
 	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
 	m.isVerified = m.isNewIdentity
 	m.contactUntil = g.manager.now + shipping.StallTimeout
@@ -333,7 +333,7 @@ func (m *member) send(message *raftMessage) {
 // pickStream gives the global log two paths between regions. For an acknowledgement, that of the region's
 // other voter is the second.
 func (m *member) pickStream(message *raftMessage) streamKind {
-	isOtherLocalNode := func(node kv.NodeID) bool { return node != getNode(m.id) && m.manager.isInLocalRegion(node) }
+	isOtherLocalNode := func(node clusterid.NodeID) bool { return node != getNode(m.id) && m.manager.isInLocalRegion(node) }
 	switch {
 	case !isLogMessage(message.Type):
 		return controlStream

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport"
@@ -21,7 +21,7 @@ import (
 // CollectMembers returns the value of topology.Group.InitialMembers for a new group. Each identity
 // names a voter's current disk, so a node that later loses its disk does not take itself for an initial
 // voter. A minority of the voters may be unreachable; they join later.
-func (m *Manager) CollectMembers(ctx context.Context, voters []kv.NodeID) ([]uint64, error) {
+func (m *Manager) CollectMembers(ctx context.Context, voters []clusterid.NodeID) ([]uint64, error) {
 	members, failures := make([]uint64, len(voters)), make([]error, len(voters))
 	var calls sync.WaitGroup
 	for i, voter := range voters {
@@ -55,7 +55,7 @@ func (m *Manager) handleGetMemberID(request transport.Request) {
 // Bootstrap durably makes this node one of the initial voters of a group that has no InitialMembers.
 // It is for the initialization of a cluster, before SetTopology, and must not be called on a node that
 // has lost its disk since. It does nothing if the node has ever been a member of the group.
-func (m *Manager) Bootstrap(group kv.GroupID, voters []kv.NodeID) error {
+func (m *Manager) Bootstrap(group clusterid.GroupID, voters []clusterid.NodeID) error {
 	if !slices.Contains(voters, m.config.Node) {
 		return fmt.Errorf("node %d is not among the voters %v of group %d", m.config.Node, voters, group)
 	}
@@ -74,7 +74,7 @@ func (m *Manager) Bootstrap(group kv.GroupID, voters []kv.NodeID) error {
 
 // createLog creates the state of a new member. The log of an initial voter starts after an empty,
 // committed entry 1; that of a joining member, which has no initialVoters, is empty.
-func (m *Manager) createLog(group kv.GroupID, member uint64, initialVoters []uint64) *raftLog {
+func (m *Manager) createLog(group clusterid.GroupID, member uint64, initialVoters []uint64) *raftLog {
 	state := &baseRecord{group: group, member: member}
 	if len(initialVoters) > 0 {
 		state.base = raftpb.SnapshotMetadata{
@@ -87,7 +87,7 @@ func (m *Manager) createLog(group kv.GroupID, member uint64, initialVoters []uin
 }
 
 // findMember returns the element of members that runs on node, or zero.
-func findMember(members []uint64, node kv.NodeID) uint64 {
+func findMember(members []uint64, node clusterid.NodeID) uint64 {
 	for _, member := range members {
 		if getNode(member) == node {
 			return member
@@ -127,7 +127,7 @@ func (m *member) handlePresence(announcement *presence) {
 
 // announceRemoval tells a candidate that this member's removal has committed, so that it stops counting on
 // this vote. A removed member with the longest log can neither grant that vote nor be elected.
-func (m *member) announceRemoval(candidate kv.NodeID) {
+func (m *member) announceRemoval(candidate clusterid.NodeID) {
 	index := m.log.getConfigurationIndex()
 	if term, err := m.log.Term(index); err == nil {
 		m.group.sendControl(candidate, &commitNotice{index: index, term: term})
@@ -216,7 +216,7 @@ func (g *Group) hasIntendedQuorumSize(voterCount int) bool {
 }
 
 // hasLiveMember reports whether a live element of members runs on node.
-func (l *leadership) hasLiveMember(members []uint64, node kv.NodeID) bool {
+func (l *leadership) hasLiveMember(members []uint64, node clusterid.NodeID) bool {
 	return slices.ContainsFunc(members, func(member uint64) bool { return getNode(member) == node && l.isLive(member) })
 }
 
@@ -232,7 +232,7 @@ func (l *leadership) mayRemoveLostMember(member uint64) bool {
 // it with one voter (S21).
 func (l *leadership) awaitsRecoveredQuorum() bool {
 	g, voters := l.group, l.member.log.getVoters()
-	canJoin := func(node kv.NodeID) bool {
+	canJoin := func(node clusterid.NodeID) bool {
 		return findMember(voters, node) == 0 &&
 			(g.manager.now < l.electedAt+recoveredVoterTimeout || g.manager.config.Transport.IsReachable(node))
 	}

@@ -7,15 +7,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/transporttest"
 )
 
-func (c *cluster) waitForDestruction(group kv.GroupID, ids ...kv.NodeID) {
+func (c *cluster) waitForDestruction(group clusterid.GroupID, ids ...clusterid.NodeID) {
 	c.t.Helper()
 	c.waitUntil("the replicas are destroyed", 10*time.Second, func() bool {
-		return !slices.ContainsFunc(ids, func(id kv.NodeID) bool {
+		return !slices.ContainsFunc(ids, func(id clusterid.NodeID) bool {
 			stored, err := c.nodes[id].engine.ListGroups()
 			return err != nil || slices.Contains(stored, group) || c.getMachine(id, group) != nil
 		})
@@ -24,7 +24,7 @@ func (c *cluster) waitForDestruction(group kv.GroupID, ids ...kv.NodeID) {
 
 func TestGroupMovesToOtherNodes(t *testing.T) {
 	runRegionalGroup(t, 6, func(t *testing.T, c *cluster) {
-		for _, voters := range [][]kv.NodeID{{4, 5, 6}, {1}, {2}, {3, 1, 2, 4, 5}, {1, 2, 3}} {
+		for _, voters := range [][]clusterid.NodeID{{4, 5, 6}, {1}, {2}, {3, 1, 2, 4, 5}, {1, 2, 3}} {
 			c.dropFlushedEntries(c.listNodes()...)
 			c.moveGroup(regionalGroup, voters)
 			for range 100 {
@@ -33,7 +33,7 @@ func TestGroupMovesToOtherNodes(t *testing.T) {
 			}
 			c.waitForPlacement(regionalGroup)
 			c.waitForReplicas(regionalGroup, voters...)
-			c.waitForDestruction(regionalGroup, slices.DeleteFunc(c.listNodes(), func(id kv.NodeID) bool { return slices.Contains(voters, id) })...)
+			c.waitForDestruction(regionalGroup, slices.DeleteFunc(c.listNodes(), func(id clusterid.NodeID) bool { return slices.Contains(voters, id) })...)
 		}
 		c.moveGroup(regionalGroup, nil)
 		c.waitForDestruction(regionalGroup, c.listNodes()...)
@@ -43,7 +43,7 @@ func TestGroupMovesToOtherNodes(t *testing.T) {
 func TestDeadVoterIsReplacedAndLearnsOfItsRemoval(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		c.crash(3)
-		c.moveGroup(regionalGroup, []kv.NodeID{1, 2, 4})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{1, 2, 4})
 		c.waitForPlacement(regionalGroup)
 		c.start(3)
 		c.waitForDestruction(regionalGroup, 3)
@@ -52,12 +52,12 @@ func TestDeadVoterIsReplacedAndLearnsOfItsRemoval(t *testing.T) {
 
 func TestReadReplicaBecomesGlobalVoterWithoutStalling(t *testing.T) {
 	runCluster(t, 1, []int{1, 1, 1}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, []kv.NodeID{1})
+		c.createGroup(clusterid.GlobalGroup, []clusterid.NodeID{1})
 		time.Sleep(3 * time.Second)
-		c.moveGroup(kv.GlobalGroup, threeVoters)
-		machine := c.getMachine(3, kv.GlobalGroup)
+		c.moveGroup(clusterid.GlobalGroup, threeVoters)
+		machine := c.getMachine(3, clusterid.GlobalGroup)
 		c.requireThroughout("the log keeps arriving", 5*time.Second, func() bool { return machine.getClosedLag() < 3*wanRoundTrip })
-		c.waitForPlacement(kv.GlobalGroup)
+		c.waitForPlacement(clusterid.GlobalGroup)
 		if count := machine.installCount.Load(); count != 0 {
 			t.Errorf("installed %d snapshots", count)
 		}
@@ -98,7 +98,7 @@ func TestInterruptedDestructionResumesAfterRestart(t *testing.T) {
 // No entry follows the removal. A voter that forgot its commit would need the vote of the destroyed replica.
 func TestRemovalOfAVoterSurvivesRestart(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
-		c.moveGroup(regionalGroup, []kv.NodeID{1, 2, 4})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{1, 2, 4})
 		c.waitForPlacement(regionalGroup)
 		c.waitForDestruction(regionalGroup, 3)
 		c.crash(1, 2, 4)
@@ -109,8 +109,8 @@ func TestRemovalOfAVoterSurvivesRestart(t *testing.T) {
 
 func TestMovedSingleVoterSurvivesRestart(t *testing.T) {
 	runCluster(t, 1, []int{2}, func(t *testing.T, c *cluster) {
-		c.createGroup(regionalGroup, []kv.NodeID{1})
-		c.moveGroup(regionalGroup, []kv.NodeID{2})
+		c.createGroup(regionalGroup, []clusterid.NodeID{1})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{2})
 		c.waitForDestruction(regionalGroup, 1)
 		c.crash(2)
 		c.start(2)
@@ -121,20 +121,20 @@ func TestMovedSingleVoterSurvivesRestart(t *testing.T) {
 // Only the leader learns that the removal of node 3 has committed, so its successor needs the vote of node 3.
 // If that is node 3 itself, it commits its own removal and steps down before the others know.
 func TestRemovedVoterStaysUntilAFollowerKnowsOfTheRemoval(t *testing.T) {
-	for _, successor := range []kv.NodeID{2, 3} {
+	for _, successor := range []clusterid.NodeID{2, 3} {
 		t.Run(fmt.Sprint("successor=", successor), func(t *testing.T) {
 			runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
-				for _, follower := range []kv.NodeID{2, 3, 4} {
+				for _, follower := range []clusterid.NodeID{2, 3, 4} {
 					c.network.SetRoundTrip("node1", transporttest.GetHostName(follower), 20*time.Millisecond)
 				}
-				voters := []kv.NodeID{1, 2, 4}
+				voters := []clusterid.NodeID{1, 2, 4}
 				c.moveGroup(regionalGroup, voters)
 				c.waitUntil("the removal commits", 10*time.Second, func() bool { return slices.Equal(c.getStatus(1, regionalGroup).Voters, voters) })
 				c.isolate(1, 3)
 				time.Sleep(6 * time.Second)
 				c.crash(1)
 				c.network.ResetConnections("node1")
-				for _, id := range []kv.NodeID{2, 3, 4} {
+				for _, id := range []clusterid.NodeID{2, 3, 4} {
 					if id != successor && c.getMachine(id, regionalGroup) != nil {
 						c.inspectGroup(id, regionalGroup, func(g *Group) { g.member.postponeCampaign(5 * time.Second) })
 					}
@@ -150,10 +150,10 @@ func TestRemovedVoterStaysUntilAFollowerKnowsOfTheRemoval(t *testing.T) {
 // the others can elect a leader only once they know that they do not need the vote of node 3.
 func TestRemovedVoterWithTheLongestLogDoesNotBlockElections(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
-		for _, follower := range []kv.NodeID{2, 4} {
+		for _, follower := range []clusterid.NodeID{2, 4} {
 			c.network.SetRoundTrip("node1", transporttest.GetHostName(follower), 42*time.Millisecond)
 		}
-		voters, leader := []kv.NodeID{1, 2, 4}, c.getMachine(1, regionalGroup)
+		voters, leader := []clusterid.NodeID{1, 2, 4}, c.getMachine(1, regionalGroup)
 		c.moveGroup(regionalGroup, voters)
 		c.waitUntil("the removal commits", 10*time.Second, func() bool {
 			synctest.Wait()

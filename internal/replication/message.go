@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/shipping"
 )
 
@@ -71,7 +71,7 @@ type messageBody interface {
 
 type message struct {
 	kind  messageKind
-	group kv.GroupID // zero in a check result
+	group clusterid.GroupID // zero in a check result
 	body  messageBody
 }
 

@@ -6,13 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/storage/wal"
 )
 
 // VerifyOnlyCopy returns an error if the log in directory, or the store whose checkpoints are at storedIndexes,
 // provably lacks data that had been synced. It changes nothing. No peer can tell a group's only voter of such a loss.
-func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, storedIndexes map[kv.GroupID]uint64) error {
+func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, storedIndexes map[clusterid.GroupID]uint64) error {
 	r := newRecovery()
 	lastSequence, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame)
 	if err != nil {
@@ -46,8 +46,8 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 func (l *raftLog) isOnlyVoter() bool { return slices.Equal(l.getVoters(), []uint64{l.member}) }
 
 // MissingGroupsError lists the groups whose log needs a checkpoint, and that have none. The log itself is intact.
-type MissingGroupsError []kv.GroupID
+type MissingGroupsError []clusterid.GroupID
 
 func (e MissingGroupsError) Error() string {
-	return fmt.Sprintf("the store is lost or damaged: it lacks the groups %v, which the log continues", []kv.GroupID(e))
+	return fmt.Sprintf("the store is lost or damaged: it lacks the groups %v, which the log continues", []clusterid.GroupID(e))
 }

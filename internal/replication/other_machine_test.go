@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -52,7 +52,7 @@ func expectOriginalDiskToWait(c *cluster, restoreOriginal, afterStart func()) {
 }
 
 // snapshotMachine returns a function that restores the disk and the marker of node id.
-func (c *cluster) snapshotMachine(id kv.NodeID) (restoreMachine func()) {
+func (c *cluster) snapshotMachine(id clusterid.NodeID) (restoreMachine func()) {
 	n, marker := c.nodes[id], new(LogMarker)
 	marker.CopyFrom(&n.marker)
 	disk := c.copyDisk(id)
@@ -63,13 +63,13 @@ func (c *cluster) snapshotMachine(id kv.NodeID) (restoreMachine func()) {
 }
 
 // moveToOtherMachine stops node id, and clears its marker. The result restores its disk and marker.
-func (c *cluster) moveToOtherMachine(id kv.NodeID) (restoreOriginal func()) {
+func (c *cluster) moveToOtherMachine(id clusterid.NodeID) (restoreOriginal func()) {
 	c.crash(id)
 	defer c.reboot(id)
 	return c.snapshotMachine(id)
 }
 
-func (c *cluster) writeEmptyFrames(id kv.NodeID, frameCount int) {
+func (c *cluster) writeEmptyFrames(id clusterid.NodeID, frameCount int) {
 	for range frameCount {
 		c.nodes[id].manager.lock()
 		c.requireNoError(c.nodes[id].manager.syncAndUnlock())
@@ -136,7 +136,7 @@ func TestS12LeaderAloneDoesNotConfirmAMarker(t *testing.T) {
 		c.requireRecovery()
 		c.crash(2)
 		restoreOriginal()
-		for _, id := range []kv.NodeID{3, 4, 5} {
+		for _, id := range []clusterid.NodeID{3, 4, 5} {
 			c.disconnect(2, id)
 		}
 		c.start(2)
@@ -153,7 +153,7 @@ func TestS12LeaderAloneDoesNotConfirmAMarker(t *testing.T) {
 }
 
 // recordStart does for node id what the commit of its start does to stored.
-func (c *cluster) recordStart(id kv.NodeID, stored *StopRecord) {
+func (c *cluster) recordStart(id clusterid.NodeID, stored *StopRecord) {
 	previous := *stored
 	*stored = c.nodes[id].manager.PrepareStartRecord(previous)
 	c.nodes[id].manager.ConsumeStopRecord(previous)

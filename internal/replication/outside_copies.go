@@ -3,7 +3,7 @@ package replication
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // A member that is about to vote without all other voters first compares with the nodes that copy the committed log
@@ -15,13 +15,13 @@ const outsideCheckDelay = diskCheckTimeout / 3
 
 // listUnaskedCopies returns the reachable nodes with a copy of the log that have not reported its end. Every node has
 // the global log, so its observers stand for them.
-func (m *member) listUnaskedCopies() []kv.NodeID {
+func (m *member) listUnaskedCopies() []clusterid.NodeID {
 	manager, placement := m.manager, m.group.placement
 	nodes := slices.Concat(listExportNodes(placement), placement.ReadReplicas)
 	if m.group.isGlobal() {
 		nodes = slices.Clone(manager.observerNodes)
 	}
-	return slices.DeleteFunc(nodes, func(node kv.NodeID) bool {
+	return slices.DeleteFunc(nodes, func(node clusterid.NodeID) bool {
 		_, hasReported := m.copiedEnds[node]
 		return hasReported || node == manager.config.Node || m.group.isListedAsVoter(node) ||
 			!manager.config.Transport.IsReachable(node)

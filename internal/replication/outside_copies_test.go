@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Node 2 returns from a snapshot of its whole machine, including the marker in its memory.
 func TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes(t *testing.T) {
 	// Each function stops one voter, which then lacks the later commits. Node 2 and the third voter go on.
-	for name, stopVoter := range map[string]func(*cluster) kv.NodeID{
-		"shorter log": func(c *cluster) kv.NodeID {
+	for name, stopVoter := range map[string]func(*cluster) clusterid.NodeID{
+		"shorter log": func(c *cluster) clusterid.NodeID {
 			c.crash(3)
 			return 3
 		},
-		"longer log of an earlier term": func(c *cluster) kv.NodeID {
+		"longer log of an earlier term": func(c *cluster) clusterid.NodeID {
 			c.isolate(1)
 			for range 10 {
 				c.getMachine(1, regionalGroup).write(10, 10*time.Millisecond)

@@ -2,7 +2,7 @@ package replication
 
 import (
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -25,7 +25,7 @@ var streamClasses = [streamCount][]transport.Class{
 
 // peer is this node's state about another node.
 type peer struct {
-	id       kv.NodeID
+	id       clusterid.NodeID
 	outboxes [streamCount]outbox
 
 	sentMirrorSequence     uint64
@@ -42,7 +42,7 @@ type outbox struct {
 	dataSize int
 }
 
-func (m *Manager) getPeer(id kv.NodeID) *peer {
+func (m *Manager) getPeer(id clusterid.NodeID) *peer {
 	p := m.peers[id]
 	if p == nil {
 		p = &peer{id: id}
@@ -55,7 +55,7 @@ func (m *Manager) getPeer(id kv.NodeID) *peer {
 }
 
 // send queues body, which holds dataSize bytes of entries, until the end of the current event.
-func (m *Manager) send(to kv.NodeID, stream streamKind, group kv.GroupID, body messageBody, dataSize int) {
+func (m *Manager) send(to clusterid.NodeID, stream streamKind, group clusterid.GroupID, body messageBody, dataSize int) {
 	if to == m.config.Node {
 		return // addressed to a former identity of this node
 	}

@@ -3,7 +3,7 @@ package replication
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Preload sends payload, which it retains, to the replicas in other regions that this one feeds, and
@@ -16,7 +16,9 @@ func (g *Group) Preload(payload []byte) (tag []byte) {
 		return nil
 	}
 	nodes := slices.Concat(g.placement.Voters, g.publisher.ListSubscribers())
-	nodes = slices.DeleteFunc(nodes, func(node kv.NodeID) bool { return m.isInLocalRegion(node) || !m.config.Transport.IsReachable(node) })
+	nodes = slices.DeleteFunc(nodes, func(node clusterid.NodeID) bool {
+		return m.isInLocalRegion(node) || !m.config.Transport.IsReachable(node)
+	})
 	m.mu.Unlock()
 	if len(nodes) == 0 {
 		return nil

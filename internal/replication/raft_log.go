@@ -8,19 +8,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // makeMemberID returns a Raft identity. A node that loses its Raft state never reuses an identity.
-func makeMemberID(node kv.NodeID, identity uint32) uint64 { return uint64(identity)<<32 | uint64(node) }
+func makeMemberID(node clusterid.NodeID, identity uint32) uint64 {
+	return uint64(identity)<<32 | uint64(node)
+}
 
-func getNode(member uint64) kv.NodeID { return kv.NodeID(member) }
+func getNode(member uint64) clusterid.NodeID { return clusterid.NodeID(member) }
 
 // raftLog is the in-memory copy of a member's persistent state. It runs ahead of the disk; messages
 // that depend on it wait for requiredSequence.
 type raftLog struct {
 	*raft.MemoryStorage
-	group     kv.GroupID
+	group     clusterid.GroupID
 	member    uint64
 	hardState raftpb.HardState
 	// base describes the last compacted entry. The entries in (stateIndex, base.Index] have no data,

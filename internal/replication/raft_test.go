@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
-var threeVoters = []kv.NodeID{1, 2, 3}
+var threeVoters = []clusterid.NodeID{1, 2, 3}
 
 // runRegionalGroup runs test on one region whose first three nodes vote in regionalGroup.
 func runRegionalGroup(t *testing.T, nodeCount int, test func(*testing.T, *cluster)) {
@@ -22,9 +22,9 @@ func runRegionalGroup(t *testing.T, nodeCount int, test func(*testing.T, *cluste
 
 func TestSingleVoterRecoversFromItsLog(t *testing.T) {
 	runCluster(t, 1, []int{1}, func(t *testing.T, c *cluster) {
-		groups := []kv.GroupID{kv.GlobalGroup, regionalGroup}
+		groups := []clusterid.GroupID{clusterid.GlobalGroup, regionalGroup}
 		for _, group := range groups {
-			c.createGroup(group, []kv.NodeID{1})
+			c.createGroup(group, []clusterid.NodeID{1})
 		}
 		for round := range 4 {
 			for _, group := range groups {
@@ -41,7 +41,7 @@ func TestSingleVoterRecoversFromItsLog(t *testing.T) {
 			}
 		}
 		time.Sleep(5 * time.Second)
-		if lead := c.getMachine(1, kv.GlobalGroup).getLead(); lead <= globalCloseInterval || lead > 2*globalCloseInterval {
+		if lead := c.getMachine(1, clusterid.GlobalGroup).getLead(); lead <= globalCloseInterval || lead > 2*globalCloseInterval {
 			t.Errorf("lead = %v on a single node", lead)
 		}
 	})
@@ -62,7 +62,7 @@ func TestAcknowledgedWritesSurvivePowerLossOfAllVoters(t *testing.T) {
 }
 
 func TestRegionalFailoverTakesUnderOneSecond(t *testing.T) {
-	for name, fault := range map[string]func(*cluster, ...kv.NodeID){"crash": (*cluster).crash, "isolate": (*cluster).isolate} {
+	for name, fault := range map[string]func(*cluster, ...clusterid.NodeID){"crash": (*cluster).crash, "isolate": (*cluster).isolate} {
 		t.Run(name, func(t *testing.T) {
 			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 				for range 10 {
@@ -82,11 +82,11 @@ func TestRegionalFailoverTakesUnderOneSecond(t *testing.T) {
 
 func TestGlobalFailoverTakesUnderThreeSeconds(t *testing.T) {
 	runCluster(t, 1, []int{1, 1, 1, 1, 1}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, c.listNodes())
-		c.write(kv.GlobalGroup, 5, 10)
+		c.createGroup(clusterid.GlobalGroup, c.listNodes())
+		c.write(clusterid.GlobalGroup, 5, 10)
 		c.crash(1)
-		c.waitUntil("a successor leads", 2500*time.Millisecond, func() bool { return c.findLeader(kv.GlobalGroup) != nil })
-		c.write(kv.GlobalGroup, 1, 10)
+		c.waitUntil("a successor leads", 2500*time.Millisecond, func() bool { return c.findLeader(clusterid.GlobalGroup) != nil })
+		c.write(clusterid.GlobalGroup, 1, 10)
 	})
 }
 
@@ -145,7 +145,7 @@ func TestLargeEntryReachesEveryReplica(t *testing.T) {
 func TestGroupsShareLogSyncs(t *testing.T) {
 	runCluster(t, 1, []int{3}, func(t *testing.T, c *cluster) {
 		const groupCount, writeCount = 8, 100
-		for group := range kv.GroupID(groupCount) {
+		for group := range clusterid.GroupID(groupCount) {
 			c.createGroup(regionalGroup+group, threeVoters)
 		}
 		for _, n := range c.nodes {
@@ -153,7 +153,7 @@ func TestGroupsShareLogSyncs(t *testing.T) {
 			n.syncCount.Store(0)
 		}
 		var writers sync.WaitGroup
-		for group := range kv.GroupID(groupCount) {
+		for group := range clusterid.GroupID(groupCount) {
 			writers.Go(func() {
 				for range writeCount {
 					if !c.getMachine(1, regionalGroup+group).write(10, time.Second) {
@@ -199,7 +199,7 @@ func TestLogIsTruncatedDespiteAnIdleGroup(t *testing.T) {
 		}
 		c.crash(threeVoters...)
 		c.start()
-		for _, group := range []kv.GroupID{regionalGroup, idleGroup} {
+		for _, group := range []clusterid.GroupID{regionalGroup, idleGroup} {
 			c.write(group, 1, 10)
 			c.waitForReplicas(group, threeVoters...)
 		}
@@ -242,7 +242,7 @@ func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
 func TestLogIsTruncatedDespiteAGroupWithoutQuorum(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		const busyGroup = regionalGroup + 1
-		c.createGroup(busyGroup, []kv.NodeID{1})
+		c.createGroup(busyGroup, []clusterid.NodeID{1})
 		c.crash(3)
 		c.write(regionalGroup, 3, 10)
 		c.crash(2)
@@ -284,16 +284,16 @@ func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {
 
 func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 	runCluster(t, 1, []int{1, 1, 1}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
-		c.write(kv.GlobalGroup, 5, 10)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
+		c.write(clusterid.GlobalGroup, 5, 10)
 		time.Sleep(5*time.Second + idleCloseInterval*3/4) // No entry is in flight, so the logs are equal.
-		term := c.getStatus(1, kv.GlobalGroup).Term
+		term := c.getStatus(1, clusterid.GlobalGroup).Term
 		c.isolate(1)
 		for _, id := range threeVoters[1:] {
-			c.inspectGroup(id, kv.GlobalGroup, func(g *Group) { g.member.campaignAt = g.manager.readMonotonicClock() + 2*time.Second })
+			c.inspectGroup(id, clusterid.GlobalGroup, func(g *Group) { g.member.campaignAt = g.manager.readMonotonicClock() + 2*time.Second })
 		}
 		time.Sleep(6 * time.Second)
-		if status := c.getStatus(2, kv.GlobalGroup); status.Term != term+1 || c.findLeader(kv.GlobalGroup) == nil {
+		if status := c.getStatus(2, clusterid.GlobalGroup); status.Term != term+1 || c.findLeader(clusterid.GlobalGroup) == nil {
 			t.Errorf("term = %d, expected a leader in term %d", status.Term, term+1)
 		}
 	})

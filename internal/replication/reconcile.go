@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/topology"
 )
@@ -83,7 +83,7 @@ func (m *Manager) ConfirmTopology() {
 // loadStoredGroups makes SetTopology start, and so destroy, the replicas whose destruction a crash interrupted.
 func (m *Manager) loadStoredGroups() error {
 	groups, err := m.config.Engine.ListGroups()
-	m.storedGroups = map[kv.GroupID]bool{}
+	m.storedGroups = map[clusterid.GroupID]bool{}
 	for _, id := range groups {
 		m.storedGroups[id] = true
 	}
@@ -92,7 +92,7 @@ func (m *Manager) loadStoredGroups() error {
 
 func (m *Manager) isListed(placement *topology.Group) bool {
 	node := m.config.Node
-	return placement.ID == kv.GlobalGroup || slices.Contains(placement.Voters, node) ||
+	return placement.ID == clusterid.GlobalGroup || slices.Contains(placement.Voters, node) ||
 		len(placement.Voters) > 0 && m.mayHoldCopy(placement, node) && (slices.Contains(placement.Standbys, node) ||
 			slices.Contains(placement.ReadReplicas, node) && !m.dropsReadReplicas)
 }

@@ -4,8 +4,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // A frame of the write-ahead log is a sequence of records, each preceded by its kind.
@@ -46,7 +46,7 @@ func codeHardState(c *codec.Codec, state *raftpb.HardState) {
 
 // entriesRecord sets a group's hard state. Its entries, if any, replace those after previousIndex.
 type entriesRecord struct {
-	group         kv.GroupID
+	group         clusterid.GroupID
 	hardState     raftpb.HardState
 	previousIndex uint64
 	entries       []raftpb.Entry
@@ -63,7 +63,7 @@ func (r *entriesRecord) Code(c *codec.Codec) {
 
 // baseRecord holds all of a raftLog except its entries. It is repeated before each truncation.
 type baseRecord struct {
-	group      kv.GroupID
+	group      clusterid.GroupID
 	member     uint64
 	hardState  raftpb.HardState
 	base       raftpb.SnapshotMetadata
@@ -84,7 +84,7 @@ func (r *baseRecord) Code(c *codec.Codec) {
 }
 
 // discardRecord deletes a group's Raft state.
-type discardRecord struct{ group kv.GroupID }
+type discardRecord struct{ group clusterid.GroupID }
 
 func (*discardRecord) getKind() recordKind { return recordDiscard }
 
@@ -92,10 +92,10 @@ func (r *discardRecord) Code(c *codec.Codec) { codec.Uint(c, &r.group) }
 
 // diskRecord holds the persistent part of a diskIdentity. It is repeated before each truncation.
 type diskRecord struct {
-	node          kv.NodeID
+	node          clusterid.NodeID
 	disk          uint32
 	provenProcess uint64
-	joinedGroups  []kv.GroupID
+	joinedGroups  []clusterid.GroupID
 }
 
 func (*diskRecord) getKind() recordKind { return recordDisk }
@@ -109,7 +109,7 @@ func (r *diskRecord) Code(c *codec.Codec) {
 
 // progressRecord holds what this node remembers of a peer's disk.
 type progressRecord struct {
-	node          kv.NodeID
+	node          clusterid.NodeID
 	progress      diskProgress
 	previousDisks []diskProgress
 }

@@ -9,8 +9,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
 
@@ -21,10 +21,10 @@ type recovery struct {
 	ceiling       hlc.Timestamp
 	starts        []processStart
 	recentStarts  []processStart
-	joinedGroups  map[kv.GroupID]bool
-	groups        map[kv.GroupID]*recoveredGroup
-	observations  map[kv.NodeID]*progressRecord
-	confirmations map[kv.NodeID][]diskProgress
+	joinedGroups  map[clusterid.GroupID]bool
+	groups        map[clusterid.GroupID]*recoveredGroup
+	observations  map[clusterid.NodeID]*progressRecord
+	confirmations map[clusterid.NodeID][]diskProgress
 }
 
 type recoveredGroup struct {
@@ -34,8 +34,8 @@ type recoveredGroup struct {
 
 func newRecovery() *recovery {
 	return &recovery{
-		joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{},
-		observations: map[kv.NodeID]*progressRecord{}, confirmations: map[kv.NodeID][]diskProgress{},
+		joinedGroups: map[clusterid.GroupID]bool{}, groups: map[clusterid.GroupID]*recoveredGroup{},
+		observations: map[clusterid.NodeID]*progressRecord{}, confirmations: map[clusterid.NodeID][]diskProgress{},
 	}
 }
 
@@ -104,7 +104,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	if m.config.UsesStopRecords && (mayHaveStopRecord || !isCurrent) {
 		m.stopRecord = stopRecordPending
 	}
-	m.peers = map[kv.NodeID]*peer{}
+	m.peers = map[clusterid.NodeID]*peer{}
 	for node, saved := range r.observations {
 		m.getPeer(node).observation = observation{
 			progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks,
@@ -135,14 +135,14 @@ func ReadLastGlobalTerm(fileSystem vfs.FS, directory string) uint64 {
 	if _, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame); err != nil {
 		return 0
 	}
-	if logs, _ := r.buildLogs(); logs[kv.GlobalGroup] != nil {
-		return logs[kv.GlobalGroup].getEnd().term
+	if logs, _ := r.buildLogs(); logs[clusterid.GlobalGroup] != nil {
+		return logs[clusterid.GlobalGroup].getEnd().term
 	}
 	return 0
 }
 
 func (r *recovery) raiseCeilingToGlobalLog() {
-	if global := r.groups[kv.GlobalGroup]; global != nil {
+	if global := r.groups[clusterid.GlobalGroup]; global != nil {
 		for _, entry := range global.entries {
 			if entry.Type == raftpb.EntryNormal {
 				r.ceiling = max(r.ceiling, inferCeiling(entry.Data))
@@ -197,7 +197,7 @@ func (r *recovery) replayRecord(decoded record) {
 	}
 }
 
-func (r *recovery) getGroup(id kv.GroupID) *recoveredGroup {
+func (r *recovery) getGroup(id clusterid.GroupID) *recoveredGroup {
 	if r.groups[id] == nil {
 		r.groups[id] = new(recoveredGroup)
 	}
@@ -215,8 +215,8 @@ func (g *recoveredGroup) appendEntries(entries []raftpb.Entry) {
 	g.entries = append(g.entries[:keptCount], entries...)
 }
 
-func (r *recovery) buildLogs() (map[kv.GroupID]*raftLog, error) {
-	logs := map[kv.GroupID]*raftLog{}
+func (r *recovery) buildLogs() (map[clusterid.GroupID]*raftLog, error) {
+	logs := map[clusterid.GroupID]*raftLog{}
 	for id, g := range r.groups {
 		base := g.state.base.Index
 		if r.disk.disk == 0 || g.state.member == 0 || len(g.entries) > 0 && g.entries[0].Index > base+1 {

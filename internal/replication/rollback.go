@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -36,7 +36,7 @@ type diskIdentity struct {
 	isNewDisk     bool // disk was drawn by this process
 	// joinedGroups holds every group in which this node has had a member. It never becomes an initial
 	// voter of one of them again.
-	joinedGroups map[kv.GroupID]bool
+	joinedGroups map[clusterid.GroupID]bool
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
 	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
@@ -48,7 +48,7 @@ type diskIdentity struct {
 	stopRecord   stopRecordState
 	// awaitsStartRecord is set until the global group has stored the start of this process.
 	awaitsStartRecord bool
-	observerNodes     []kv.NodeID
+	observerNodes     []clusterid.NodeID
 	// observedPeers lists the peers whose progress this node saves.
 	observedPeers []*peer
 }
@@ -119,7 +119,7 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 }
 
 // listObserverNodes returns the successors of self in its region, and the nodes of its rank in the next regions.
-func listObserverNodes(view *topology.Topology, self kv.NodeID) (observers []kv.NodeID) {
+func listObserverNodes(view *topology.Topology, self clusterid.NodeID) (observers []clusterid.NodeID) {
 	if view.Nodes[self] == nil {
 		return nil
 	}
@@ -194,7 +194,7 @@ func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
 
 // abandonDisk discards the Raft state of every group, since it may lack votes and entries that this
 // node has acknowledged. The state machines hold only committed entries, so they stay.
-func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
+func (m *Manager) abandonDisk(reason string, observer clusterid.NodeID) {
 	m.config.Logger.Error("the disk is an older copy; this node rejoins its groups under new identities",
 		"reason", reason, "observer", observer)
 	for _, g := range m.groups {

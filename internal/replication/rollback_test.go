@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/testutil"
 )
 
 // flipLogByte corrupts the newest segment, at a position chosen from the length of its written part.
-func (c *cluster) flipLogByte(id kv.NodeID, choosePosition func(length int) int) {
+func (c *cluster) flipLogByte(id clusterid.NodeID, choosePosition func(length int) int) {
 	disk := c.nodes[id].disk
 	names, err := disk.List("/wal")
 	c.requireNoError(err)
@@ -113,7 +113,7 @@ func TestS12VoterWaitsForTheDiskCheckOfASlowPeer(t *testing.T) {
 		c.crash(2)
 		c.nodes[2].disk = older
 		c.isolate(1)
-		c.moveGroup(regionalGroup, []kv.NodeID{3, 2, 1})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{3, 2, 1})
 		c.start()
 		c.requireThroughout("node 3 is not elected", diskCheckTimeout-tickInterval, func() bool { return c.getStatus(3, regionalGroup).Role == RoleFollower })
 		c.crash(3)
@@ -177,7 +177,7 @@ func TestOrdinaryRestartKeepsTheIdentity(t *testing.T) {
 func (c *cluster) requireNoLeader(duration time.Duration) {
 	c.t.Helper()
 	c.requireThroughout("no leader is elected", duration, func() bool {
-		return !slices.ContainsFunc(threeVoters, func(id kv.NodeID) bool {
+		return !slices.ContainsFunc(threeVoters, func(id clusterid.NodeID) bool {
 			return c.nodes[id].manager != nil && c.getStatus(id, regionalGroup).Role == RoleLeader
 		})
 	})
@@ -209,7 +209,7 @@ func TestS12RestartedVoterElectsOnlyTheLongestLog(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.nodes[2].syncDelay.Store(int64(time.Millisecond))
 		c.rollBackUnobserved(1, 0)
-		c.moveGroup(regionalGroup, []kv.NodeID{3, 2, 1})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{3, 2, 1})
 		c.requireRecovery()
 	})
 }
@@ -255,7 +255,7 @@ func TestS12SameOlderDiskIsDetectedRepeatedly(t *testing.T) {
 func TestIntactDisksReturnAfterAStartWithEmptyOnes(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.crash(2, 3)
-		for _, id := range []kv.NodeID{2, 3} {
+		for _, id := range []clusterid.NodeID{2, 3} {
 			intact := c.nodes[id].disk
 			c.wipe(id)
 			c.start(id)
@@ -269,7 +269,7 @@ func TestIntactDisksReturnAfterAStartWithEmptyOnes(t *testing.T) {
 
 // No node but the unreachable node 1 knows of the lost writes.
 func TestS12SuspectDiskWaitsForEveryVoter(t *testing.T) {
-	for name, rebootedNodes := range map[string][]kv.NodeID{
+	for name, rebootedNodes := range map[string][]clusterid.NodeID{
 		"marker is ahead": nil,
 		"marker is lost":  threeVoters,
 	} {
@@ -282,7 +282,7 @@ func TestS12SuspectDiskWaitsForEveryVoter(t *testing.T) {
 					c.requireNoLeader(2 * logEndTimeout)
 					c.crash(2)
 				}
-				c.moveGroup(regionalGroup, []kv.NodeID{2, 3, 1})
+				c.moveGroup(regionalGroup, []clusterid.NodeID{2, 3, 1})
 				c.requireRecovery()
 			})
 		})
@@ -312,7 +312,7 @@ func TestRebootedVoterWaitsForADeadOne(t *testing.T) {
 
 func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 	runCluster(t, 1, []int{3}, func(t *testing.T, c *cluster) {
-		c.createGroup(regionalGroup, []kv.NodeID{1, 3})
+		c.createGroup(regionalGroup, []clusterid.NodeID{1, 3})
 		c.isolate(2)
 		c.moveGroup(regionalGroup, threeVoters)
 		time.Sleep(time.Second)
@@ -332,7 +332,7 @@ func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 
 // restoreUndetectably gives the crashed node id an older disk that its observers accept: it reuses the numbers of the
 // lost frames, and then restarts until its ancestry no longer shows that.
-func (c *cluster) restoreUndetectably(id kv.NodeID, older *vfs.MemFS) {
+func (c *cluster) restoreUndetectably(id clusterid.NodeID, older *vfs.MemFS) {
 	n := c.nodes[id]
 	n.disk = older
 	for lost := n.marker.sequence.Load(); n.marker.sequence.Load() <= lost; c.crash(id) {
@@ -348,7 +348,7 @@ func (c *cluster) restoreUndetectably(id kv.NodeID, older *vfs.MemFS) {
 func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		older := c.copyDisk(2)
-		c.moveGroup(regionalGroup, []kv.NodeID{4, 2, 3})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{4, 2, 3})
 		c.waitForPlacement(regionalGroup)
 		c.crash(3)
 		c.write(regionalGroup, 3, 10)

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // countClosedTimestamps returns how many closed timestamps reach the replica on node within a second.
-func (c *cluster) countClosedTimestamps(node kv.NodeID) int {
+func (c *cluster) countClosedTimestamps(node clusterid.NodeID) int {
 	seen := map[hlc.Timestamp]bool{}
 	for range 1000 {
 		_, closed := c.getMachine(node, regionalGroup).getProgress()
@@ -22,7 +22,7 @@ func (c *cluster) countClosedTimestamps(node kv.NodeID) int {
 
 func TestEachReadReplicaGetsShipmentsAtTheIntervalThatItNeeds(t *testing.T) {
 	runCluster(t, 1, []int{3, 2}, func(t *testing.T, c *cluster) {
-		expectInterval := func(node kv.NodeID, interval time.Duration) {
+		expectInterval := func(node clusterid.NodeID, interval time.Duration) {
 			t.Helper()
 			count, expected := c.countClosedTimestamps(node), int(time.Second/interval)
 			if count < expected-1 || count > expected+1 {

@@ -6,14 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/transporttest"
 )
 
 // countRemoteSources returns how many subscriptions of the given nodes cross the WAN.
-func (c *cluster) countRemoteSources(group kv.GroupID, ids ...kv.NodeID) (count int) {
+func (c *cluster) countRemoteSources(group clusterid.GroupID, ids ...clusterid.NodeID) (count int) {
 	for _, id := range ids {
 		c.inspectGroup(id, group, func(g *Group) {
 			for _, source := range g.subscriber.ListSources() {
@@ -30,15 +30,15 @@ func (c *cluster) countRemoteSources(group kv.GroupID, ids ...kv.NodeID) (count 
 const activeLag = wanRoundTrip/2 + 6*time.Millisecond
 
 // isFresh returns a condition: the closed timestamps of the given nodes lag by at most maxLag.
-func (c *cluster) isFresh(group kv.GroupID, maxLag time.Duration, ids ...kv.NodeID) func() bool {
+func (c *cluster) isFresh(group clusterid.GroupID, maxLag time.Duration, ids ...clusterid.NodeID) func() bool {
 	return func() bool {
-		return !slices.ContainsFunc(ids, func(id kv.NodeID) bool { return c.getMachine(id, group).getClosedLag() > maxLag })
+		return !slices.ContainsFunc(ids, func(id clusterid.NodeID) bool { return c.getMachine(id, group).getClosedLag() > maxLag })
 	}
 }
 
 func TestRegionalLogIsRelayedInsideARegion(t *testing.T) {
 	runCluster(t, 1, []int{3, 4}, func(t *testing.T, c *cluster) {
-		replicas := []kv.NodeID{4, 5, 6, 7}
+		replicas := []clusterid.NodeID{4, 5, 6, 7}
 		c.createGroup(regionalGroup, threeVoters, replicas...)
 		c.write(regionalGroup, 10, 10)
 		c.waitForReplicas(regionalGroup, replicas...)
@@ -114,7 +114,7 @@ func TestDeposedLeaderIgnoresShipments(t *testing.T) {
 func runGlobalGroup(t *testing.T, test func(*testing.T, *cluster)) {
 	runCluster(t, 1, []int{1, 1, 3}, func(t *testing.T, c *cluster) {
 		c.nodes[1].skew, c.nodes[5].skew = -20*time.Millisecond, 20*time.Millisecond
-		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
 		time.Sleep(5 * time.Second)
 		test(t, c)
 	})
@@ -123,8 +123,8 @@ func runGlobalGroup(t *testing.T, test func(*testing.T, *cluster)) {
 func TestLateSnapshotDoesNotInterruptALeader(t *testing.T) {
 	runGlobalGroup(t, func(t *testing.T, c *cluster) {
 		isAborted := false
-		c.inspectGroup(1, kv.GlobalGroup, func(g *Group) { g.queueInstall(&installation{index: 1, abort: func() { isAborted = true }}) })
-		c.requireThroughout("node 1 leads", time.Second, c.getMachine(1, kv.GlobalGroup).read)
+		c.inspectGroup(1, clusterid.GlobalGroup, func(g *Group) { g.queueInstall(&installation{index: 1, abort: func() { isAborted = true }}) })
+		c.requireThroughout("node 1 leads", time.Second, c.getMachine(1, clusterid.GlobalGroup).read)
 		if !isAborted {
 			t.Error("the snapshot was not discarded")
 		}
@@ -134,24 +134,24 @@ func TestLateSnapshotDoesNotInterruptALeader(t *testing.T) {
 func TestLeadCoversHealthyReplicasOnly(t *testing.T) {
 	runGlobalGroup(t, func(t *testing.T, c *cluster) {
 		const minLag = wanRoundTrip*3/2 + 40*time.Millisecond
-		isLeadTight := func() bool { return c.getMachine(1, kv.GlobalGroup).getLead() < minLag+2*globalCloseInterval }
-		c.requireThroughout("every replica is closed ahead of its clock", 2*time.Second, c.isFresh(kv.GlobalGroup, 0, c.listNodes()...))
+		isLeadTight := func() bool { return c.getMachine(1, clusterid.GlobalGroup).getLead() < minLag+2*globalCloseInterval }
+		c.requireThroughout("every replica is closed ahead of its clock", 2*time.Second, c.isFresh(clusterid.GlobalGroup, 0, c.listNodes()...))
 		c.isolate(3, 4, 5)
 		c.requireThroughout("a region that is cut off does not count", 3*time.Second, isLeadTight)
 		c.network.Heal()
 		c.requireThroughout("a region that catches up does not count", 4*time.Second, isLeadTight)
-		c.requireThroughout("the region counts again", time.Second, c.isFresh(kv.GlobalGroup, 0, c.listNodes()...))
+		c.requireThroughout("the region counts again", time.Second, c.isFresh(clusterid.GlobalGroup, 0, c.listNodes()...))
 	})
 }
 
 func TestGlobalLogSurvivesTheLossOfEitherRelay(t *testing.T) {
 	runGlobalGroup(t, func(t *testing.T, c *cluster) {
-		if count := c.countRemoteSources(kv.GlobalGroup, 3, 4, 5); count != 1 {
+		if count := c.countRemoteSources(clusterid.GlobalGroup, 3, 4, 5); count != 1 {
 			t.Errorf("%d subscriptions cross the WAN besides the voter's appends, expected 1", count)
 		}
-		for failed, other := range map[kv.NodeID]kv.NodeID{3: 4, 4: 3} {
+		for failed, other := range map[clusterid.NodeID]clusterid.NodeID{3: 4, 4: 3} {
 			c.isolate(failed)
-			c.requireThroughout("the other nodes never wait", 2*time.Second, c.isFresh(kv.GlobalGroup, 0, other, 5))
+			c.requireThroughout("the other nodes never wait", 2*time.Second, c.isFresh(clusterid.GlobalGroup, 0, other, 5))
 			c.network.Heal()
 			time.Sleep(3 * time.Second)
 		}
@@ -167,7 +167,7 @@ func TestGlobalQuorumToleratesPacketLoss(t *testing.T) {
 		const writeCount = 1000
 		slowCount := 0
 		for range writeCount {
-			if !c.getMachine(1, kv.GlobalGroup).write(1, wanRoundTrip+globalCloseInterval) {
+			if !c.getMachine(1, clusterid.GlobalGroup).write(1, wanRoundTrip+globalCloseInterval) {
 				slowCount++
 			}
 		}
@@ -180,36 +180,36 @@ func TestGlobalQuorumToleratesPacketLoss(t *testing.T) {
 
 func TestSnapshotComesFromANeighbourWhileRelaysAreBusy(t *testing.T) {
 	runCluster(t, 1, []int{1, 1, 4}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
 		c.wipe(6)
-		c.write(kv.GlobalGroup, 30, 200_000)
-		c.waitForReplicas(kv.GlobalGroup, 1, 2, 3, 4, 5)
+		c.write(clusterid.GlobalGroup, 30, 200_000)
+		c.waitForReplicas(clusterid.GlobalGroup, 1, 2, 3, 4, 5)
 		c.dropFlushedEntries(1, 2, 3, 4, 5)
-		for _, id := range []kv.NodeID{1, 2, 3, 4} {
-			c.inspectGroup(id, kv.GlobalGroup, func(g *Group) {
+		for _, id := range []clusterid.NodeID{1, 2, 3, 4} {
+			c.inspectGroup(id, clusterid.GlobalGroup, func(g *Group) {
 				for transfer := range uint64(maxExportCount) {
 					g.manager.snapshots.exports[transfer] = make(chan chunkRequest)
 				}
 			})
 		}
 		c.start(6)
-		c.waitUntil("node 6 has a snapshot", 2*time.Minute, func() bool { return c.getMachine(6, kv.GlobalGroup).installCount.Load() > 0 })
-		c.waitForReplicas(kv.GlobalGroup, 6)
+		c.waitUntil("node 6 has a snapshot", 2*time.Minute, func() bool { return c.getMachine(6, clusterid.GlobalGroup).installCount.Load() > 0 })
+		c.waitForReplicas(clusterid.GlobalGroup, 6)
 	})
 }
 
 func TestStalledGlobalLogDrawsFewSubscriptionsFromARegion(t *testing.T) {
 	runCluster(t, 1, []int{1, 1, 10}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
 		time.Sleep(5 * time.Second)
 		c.disconnect(1, 2)
 		c.disconnect(1, 3)
 		c.disconnect(2, 3)
 		c.requireThroughout("only the first five replicas leave the region", 10*time.Second, func() bool {
-			return c.countRemoteSources(kv.GlobalGroup, 8, 9, 10, 11, 12) == 0
+			return c.countRemoteSources(clusterid.GlobalGroup, 8, 9, 10, 11, 12) == 0
 		})
 		c.network.Heal()
-		c.waitUntil("every replica is fresh", 15*time.Second, c.isFresh(kv.GlobalGroup, 0, c.listNodes()...))
+		c.waitUntil("every replica is fresh", 15*time.Second, c.isFresh(clusterid.GlobalGroup, 0, c.listNodes()...))
 	})
 }
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/storage"
 	"regionsql/internal/transport"
@@ -52,7 +52,7 @@ type snapshotFetch struct {
 // out of order, by less than snapshotWindow.
 type chunkRequest struct {
 	transfer uint64
-	group    kv.GroupID
+	group    clusterid.GroupID
 	number   uint64
 
 	call transport.Request
@@ -192,7 +192,7 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 	return errTransferEnded
 }
 
-func (g *Group) startSnapshotFetch(source kv.NodeID) {
+func (g *Group) startSnapshotFetch(source clusterid.NodeID) {
 	m := g.manager
 	if g.isFetching || m.now < g.nextFetchAt || m.snapshots.importCount >= maxImportCount && !g.isGlobal() {
 		return
@@ -227,7 +227,7 @@ func (g *Group) startSnapshotFetch(source kv.NodeID) {
 	})
 }
 
-func (g *Group) fetchSnapshot(source kv.NodeID) (*installation, error) {
+func (g *Group) fetchSnapshot(source clusterid.NodeID) (*installation, error) {
 	destination, err := g.store.NewImport()
 	if err != nil {
 		return nil, err
@@ -249,7 +249,7 @@ type chunkResult struct {
 }
 
 // copyChunks doubles its window with each round trip, so a small snapshot costs few requests.
-func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index uint64, err error) {
+func (g *Group) copyChunks(source clusterid.NodeID, destination *storage.Import) (index uint64, err error) {
 	request := chunkRequest{transfer: rand.Uint64(), group: g.id}
 	defer func() {
 		if err != nil {

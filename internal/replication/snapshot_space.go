@@ -7,8 +7,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -48,7 +48,7 @@ func (g *Group) checkImportSpace(byteCount int) error {
 }
 
 // redundancyRequest asks a leader whether its group has a quorum without the sender. An empty reply denies that.
-type redundancyRequest struct{ group kv.GroupID }
+type redundancyRequest struct{ group clusterid.GroupID }
 
 func (r *redundancyRequest) Code(c *codec.Codec) { codec.Uint(c, &r.group) }
 
@@ -78,7 +78,7 @@ func (m *Manager) handleRedundancyRequest(call transport.Request) {
 
 // hasQuorumWithout reports whether this replica leads a majority of live, current voters that excludes node. An
 // ineligible voter does not count: it is draining, and so about to stop, or has a fault.
-func (g *Group) hasQuorumWithout(node kv.NodeID) bool {
+func (g *Group) hasQuorumWithout(node clusterid.NodeID) bool {
 	l := g.getServingLeadership()
 	if l == nil {
 		return false

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // Role is the part that a replica has in its group.
@@ -24,12 +24,12 @@ const (
 
 // GroupStatus describes one replica on this node.
 type GroupStatus struct {
-	Group  kv.GroupID
+	Group  clusterid.GroupID
 	Role   Role
-	Leader kv.NodeID
+	Leader clusterid.NodeID
 	Term   uint64
 	// Voters is the Raft configuration as this replica knows it, sorted; nil on a read replica.
-	Voters         []kv.NodeID
+	Voters         []clusterid.NodeID
 	CommittedIndex uint64
 	AppliedIndex   uint64
 	// DurableIndex is that of the checkpoint from which the replica would restart.
@@ -41,7 +41,7 @@ type GroupStatus struct {
 }
 
 // GetGroup returns this node's replica of a group, or nil.
-func (m *Manager) GetGroup(id kv.GroupID) *Group {
+func (m *Manager) GetGroup(id clusterid.GroupID) *Group {
 	m.lock()
 	defer m.mu.Unlock()
 	return m.groups[id]

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // A copy of the disk that is taken after the stop would otherwise match the record and lack later acknowledgements.
 func TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed(t *testing.T) {
-	stops := map[string]func(*cluster, ...kv.NodeID){"restart": (*cluster).crash, "reboot": (*cluster).reboot}
+	stops := map[string]func(*cluster, ...clusterid.NodeID){"restart": (*cluster).crash, "reboot": (*cluster).reboot}
 	for name, stop := range stops {
 		t.Run(name, func(t *testing.T) {
 			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
@@ -35,12 +35,12 @@ func TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed(t *testing.T)
 
 func TestS12StopRecordProvesOnlyTheDiskThatStopped(t *testing.T) {
 	for name, test := range map[string]struct {
-		group                        kv.GroupID
+		group                        clusterid.GroupID
 		isRestored, isLeaderExpected bool
 	}{
 		"current disk": {regionalGroup, false, true},
 		"older copy":   {regionalGroup, true, false},
-		"global group": {kv.GlobalGroup, false, false},
+		"global group": {clusterid.GlobalGroup, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, []int{3}, func(t *testing.T, c *cluster) {

@@ -3,8 +3,8 @@ package replication
 import (
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport"
 )
@@ -25,13 +25,15 @@ func (h *shippingHost) GetNextTick(after, interval time.Duration) time.Duration 
 	return h.manager.grid.getNextTick(after, interval)
 }
 
-func (h *shippingHost) IsInLocalRegion(node kv.NodeID) bool { return h.manager.isInLocalRegion(node) }
+func (h *shippingHost) IsInLocalRegion(node clusterid.NodeID) bool {
+	return h.manager.isInLocalRegion(node)
+}
 
-func (h *shippingHost) SendShipment(to kv.NodeID, group kv.GroupID, outgoing shipping.Shipment) {
+func (h *shippingHost) SendShipment(to clusterid.NodeID, group clusterid.GroupID, outgoing shipping.Shipment) {
 	h.manager.send(to, logStream, group, &shipment{outgoing}, outgoing.GetDataSize())
 }
 
-func (h *shippingHost) SendSubscription(to kv.NodeID, group kv.GroupID, request shipping.Subscription) {
+func (h *shippingHost) SendSubscription(to clusterid.NodeID, group clusterid.GroupID, request shipping.Subscription) {
 	h.manager.send(to, controlStream, group, &subscription{request}, 0)
 }
 
@@ -98,7 +100,7 @@ func (g *Group) pacesShipments() bool { return !g.isGlobal() && g.getLeadership(
 func (g *Group) hasReaders() bool { return g.manager.now < g.readUntil }
 
 // handleSubscription passes the first report of readers on to this replica's own sources at once.
-func (g *Group) handleSubscription(from kv.NodeID, request *shipping.Subscription) {
+func (g *Group) handleSubscription(from clusterid.NodeID, request *shipping.Subscription) {
 	if !g.mayShipTo(from) {
 		return
 	}
@@ -160,7 +162,7 @@ func (g *Group) isFeedFull() bool {
 
 // handleShipment accepts entries from any replica, since they are committed. That includes those for this node's
 // witness, so that a current replica needs no subscription of its own.
-func (g *Group) handleShipment(from kv.NodeID, incoming *shipping.Shipment) {
+func (g *Group) handleShipment(from clusterid.NodeID, incoming *shipping.Shipment) {
 	m := g.manager
 	if incoming.Leader != m.config.Node {
 		g.observeLeader(incoming.Leader, incoming.LeaderTerm)

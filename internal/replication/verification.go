@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // This file decides when a member that was recovered from the disk may take part in Raft (S12). It needs the
@@ -26,14 +26,14 @@ type verification struct {
 	verifiedAt    time.Duration
 	isNewIdentity bool // drawn by this process
 	// logEnds holds the reports of the nodes that have accepted this node's disk.
-	logEnds map[kv.NodeID]logEnd
+	logEnds map[clusterid.NodeID]logEnd
 	// reportedVoters merges the voters that those nodes named. minVoterCount is their smallest configuration.
 	reportedVoters voterReport
 	minVoterCount  int
 	// leaderVoters is the configuration of a leader that has reported a complete log.
-	leaderVoters []kv.NodeID
+	leaderVoters []clusterid.NodeID
 	// copiedEnds holds the reports of outside_copies.go, which are awaited from startedAt.
-	copiedEnds map[kv.NodeID]logEnd
+	copiedEnds map[clusterid.NodeID]logEnd
 	startedAt  time.Duration
 }
 
@@ -58,11 +58,11 @@ func (m *Manager) maybeProveDisk() {
 	m.addDiskRecord()
 }
 
-func (m *member) requestLogEnd(node kv.NodeID) {
+func (m *member) requestLogEnd(node clusterid.NodeID) {
 	m.group.sendControl(node, &logEndRequest{m.manager.listProvenProcesses()})
 }
 
-func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID, request *logEndRequest) {
+func (m *Manager) handleLogEndRequest(from *peer, group clusterid.GroupID, request *logEndRequest) {
 	if refutesProof(from.getConfirmedProcess(), request.provenProcesses) {
 		// The confirmation stays until the requester has given up its proof, since it may crash before that.
 		m.send(from.id, controlStream, 0, &diskCheckResult{process: from.progress.process, isProofRefuted: true}, 0)
@@ -133,13 +133,13 @@ func (m *member) isConfirmedByLeader() bool {
 	return len(m.leaderVoters) > 0 && voterCount > 2*unresponsiveCount
 }
 
-func (m *member) hasDiskCheckResult(node kv.NodeID) bool {
+func (m *member) hasDiskCheckResult(node clusterid.NodeID) bool {
 	_, hasReported := m.logEnds[node]
 	return hasReported || node == getNode(m.id)
 }
 
 // listVoterNodes returns the nodes whose check results count.
-func (m *member) listVoterNodes() []kv.NodeID {
+func (m *member) listVoterNodes() []clusterid.NodeID {
 	own, placement := m.log.reportVoters(), m.group.placement
 	newest := own
 	// A log without a configuration may be a copy from before the member joined. Otherwise the member's own topology

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // voterReport is what a node knows of a group's voters. A member with a suspect disk merges the reports of others,
@@ -16,10 +16,10 @@ import (
 type voterReport struct {
 	// committedVoters is the configuration at the committed entry committedEnd. It is empty without a Raft log.
 	committedEnd    logEnd
-	committedVoters []kv.NodeID
+	committedVoters []clusterid.NodeID
 	// listedVoters is topology.Group.Voters at placementVersion. A removed voter keeps no other record of its successors.
 	placementVersion uint64
-	listedVoters     []kv.NodeID
+	listedVoters     []clusterid.NodeID
 }
 
 func (r *voterReport) Code(c *codec.Codec) {

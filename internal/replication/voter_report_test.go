@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -22,7 +22,7 @@ func TestRebootedVotersDoNotWaitForARemovedVoter(t *testing.T) {
 				if test.missesChange {
 					c.crash(2)
 				}
-				c.moveGroup(regionalGroup, []kv.NodeID{4, 2, 3})
+				c.moveGroup(regionalGroup, []clusterid.NodeID{4, 2, 3})
 				c.waitUntil("node 1 is removed", time.Minute, func() bool { return c.getMachine(1, regionalGroup) == nil })
 				c.write(regionalGroup, 3, 10)
 				c.reboot(1, 2, 3, 4)
@@ -52,7 +52,7 @@ func TestRebootedVotersDoNotWaitForARemovedVoter(t *testing.T) {
 func TestS12UnstartedLogReportsItsCommittedVoters(t *testing.T) {
 	runRegionalGroup(t, 4, func(_ *testing.T, c *cluster) {
 		older := c.copyDisk(2)
-		c.moveGroup(regionalGroup, []kv.NodeID{4, 2, 3})
+		c.moveGroup(regionalGroup, []clusterid.NodeID{4, 2, 3})
 		c.waitForPlacement(regionalGroup)
 		c.crash(3)
 		c.write(regionalGroup, 3, 10)

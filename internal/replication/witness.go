@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
@@ -31,12 +31,12 @@ type groupWitness struct {
 	// lastIndex is the last entry that the store has accepted.
 	lastIndex     uint64
 	pendingClosed shipping.ClosedQueue
-	leader        kv.NodeID
+	leader        clusterid.NodeID
 	leaderTerm    uint64
 	isFetching    bool
 	// nextSyncAt ends the period in which the shipments for readers cause no sync.
 	nextSyncAt time.Duration
-	replies    map[kv.NodeID]copyState
+	replies    map[clusterid.NodeID]copyState
 }
 
 // reconcileWitness starts, updates or deletes the witness of a group, as the topology says.
@@ -44,7 +44,7 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 	id := placement.ID
 	w := m.witnesses[id]
 	if w == nil {
-		hasLog := id != kv.GlobalGroup && m.witnessStore.GetAcceptedRange(id) != witness.Range{}
+		hasLog := id != clusterid.GlobalGroup && m.witnessStore.GetAcceptedRange(id) != witness.Range{}
 		if !hasLog && !slices.Contains(placement.Witnesses, m.config.Node) {
 			return
 		}
@@ -52,7 +52,7 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 	}
 	w.placement = placement
 	w.subscriber.RankCandidates(m.topology, placement)
-	maps.DeleteFunc(w.replies, func(node kv.NodeID, _ copyState) bool { return !slices.Contains(placement.Standbys, node) })
+	maps.DeleteFunc(w.replies, func(node clusterid.NodeID, _ copyState) bool { return !slices.Contains(placement.Standbys, node) })
 	switch {
 	case len(placement.Voters) == 0 || !m.mayHoldCopy(placement, m.config.Node):
 		w.deleteLog()
@@ -61,9 +61,9 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 	}
 }
 
-func (m *Manager) startWitness(id kv.GroupID) *groupWitness {
+func (m *Manager) startWitness(id clusterid.GroupID) *groupWitness {
 	w := &groupWitness{
-		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[kv.NodeID]copyState{},
+		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[clusterid.NodeID]copyState{},
 	}
 	w.subscriber = shipping.Subscriber{
 		Host: m.getShippingHost(), Node: m.config.Node, Group: id, IsWitness: true,
@@ -112,7 +112,7 @@ func (w *groupWitness) handleTick(t tick) {
 // timestamp may have set the frontier, so witnesses in as many regions as that takes must have reached it.
 func (w *groupWitness) isSuperseded(last witness.Range) bool {
 	m := w.manager
-	listedRegions, currentRegions := map[kv.RegionID]bool{}, map[kv.RegionID]bool{}
+	listedRegions, currentRegions := map[clusterid.RegionID]bool{}, map[clusterid.RegionID]bool{}
 	for _, node := range w.placement.Witnesses {
 		listedRegions[m.getRegion(node)] = true
 		if closed := w.replies[node].witnessedClosed; closed != 0 && closed >= m.witnessStore.GetProgress(w.placement.ID).Closed {
@@ -132,7 +132,7 @@ func (w *groupWitness) listCheckpoints() (indexes []uint64) {
 	return indexes
 }
 
-func (w *groupWitness) requestCopyStates(nodes []kv.NodeID) {
+func (w *groupWitness) requestCopyStates(nodes []clusterid.NodeID) {
 	m, id := w.manager, w.placement.ID
 	for _, node := range nodes {
 		if node == m.config.Node {
@@ -143,11 +143,11 @@ func (w *groupWitness) requestCopyStates(nodes []kv.NodeID) {
 	}
 }
 
-func (m *Manager) handleCopyStateRequest(from kv.NodeID, id kv.GroupID) {
+func (m *Manager) handleCopyStateRequest(from clusterid.NodeID, id clusterid.GroupID) {
 	m.send(from, controlStream, id, m.describeCopies(id), 0)
 }
 
-func (m *Manager) describeCopies(id kv.GroupID) *copyState {
+func (m *Manager) describeCopies(id clusterid.GroupID) *copyState {
 	progress, g := m.witnessStore.GetProgress(id), m.groups[id]
 	reply := &copyState{witnessedClosed: progress.Closed, committed: logEnd{progress.CommittedTerm, progress.LastIndex}}
 	if g != nil && !g.isFenced {
@@ -164,7 +164,7 @@ func (g *Group) isListedAsStandby() bool {
 	return slices.Contains(g.placement.Standbys, g.manager.config.Node)
 }
 
-func (w *groupWitness) handleMessage(from kv.NodeID, body messageBody) {
+func (w *groupWitness) handleMessage(from clusterid.NodeID, body messageBody) {
 	switch body := body.(type) {
 	case *copyState:
 		w.replies[from] = *body
@@ -176,7 +176,7 @@ func (w *groupWitness) handleMessage(from kv.NodeID, body messageBody) {
 	}
 }
 
-func (w *groupWitness) handleShipment(from kv.NodeID, incoming *shipping.Shipment) {
+func (w *groupWitness) handleShipment(from clusterid.NodeID, incoming *shipping.Shipment) {
 	if incoming.Leader != 0 && incoming.LeaderTerm >= w.leaderTerm {
 		w.leader, w.leaderTerm = incoming.Leader, incoming.LeaderTerm
 	}
@@ -212,6 +212,6 @@ func (w *groupWitness) appendShipped(incoming *shipping.Shipment) (isAccepted bo
 }
 
 // listExportNodes returns the witnesses and standbys of a group, each once.
-func listExportNodes(placement *topology.Group) []kv.NodeID {
+func listExportNodes(placement *topology.Group) []clusterid.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(placement.Witnesses, placement.Standbys))))
 }

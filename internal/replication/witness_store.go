@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage/wal"
 )
@@ -23,14 +23,14 @@ const (
 
 // DescribeWitnessedLogs returns the synced logs of regional groups that this node holds as a witness, or as a
 // former one.
-func (m *Manager) DescribeWitnessedLogs() map[kv.GroupID]witness.LogState {
+func (m *Manager) DescribeWitnessedLogs() map[clusterid.GroupID]witness.LogState {
 	states := m.witnessStore.Describe()
-	delete(states, kv.GlobalGroup)
+	delete(states, clusterid.GlobalGroup)
 	return states
 }
 
 // ReadWitnessedLog is witness.Store.Read for a regional group. It waits for the disk.
-func (m *Manager) ReadWitnessedLog(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, error) {
+func (m *Manager) ReadWitnessedLog(group clusterid.GroupID, firstIndex uint64, maxBytes int) ([][]byte, error) {
 	entries, _, err := m.witnessStore.Read(group, firstIndex, maxBytes)
 	return entries, err
 }
@@ -62,7 +62,7 @@ func (m *Manager) runWitnessWriter() {
 
 func (m *Manager) handleWitnessSync(synced []witness.Progress) {
 	synced = slices.DeleteFunc(synced, func(progress witness.Progress) bool {
-		if progress.Group == kv.GlobalGroup {
+		if progress.Group == clusterid.GlobalGroup {
 			m.handleGlobalSync(progress.LastIndex)
 		}
 		return progress.Closed == 0
@@ -74,7 +74,7 @@ func (m *Manager) handleWitnessSync(synced []witness.Progress) {
 
 func (m *Manager) compactWitnessStore() error {
 	m.lock()
-	if g := m.groups[kv.GlobalGroup]; g != nil {
+	if g := m.groups[clusterid.GlobalGroup]; g != nil {
 		m.witnessStore.SetCheckpoints(g.id, g.durableIndex)
 	}
 	m.mu.Unlock()

@@ -10,17 +10,18 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/transporttest"
 )
 
-func (c *cluster) placeWitnesses(standby kv.NodeID, witnesses ...kv.NodeID) {
+func (c *cluster) placeWitnesses(standby clusterid.NodeID, witnesses ...clusterid.NodeID) {
 	placement := *c.topology.Groups[regionalGroup]
-	placement.Partition = kv.Partition{Home: 1, Class: 1}
-	placement.Standbys, placement.Witnesses = []kv.NodeID{standby}, witnesses
+	placement.Partition = kvkey.Partition{Home: 1, Class: 1}
+	placement.Standbys, placement.Witnesses = []clusterid.NodeID{standby}, witnesses
 	c.publishPlacement(&placement)
 }
 
@@ -36,15 +37,15 @@ func runWitnessedGroup(t *testing.T, test func(*testing.T, *cluster)) {
 }
 
 // waitForReports waits until each of the witnesses has reported the present.
-func (c *cluster) waitForReports(ids ...kv.NodeID) {
+func (c *cluster) waitForReports(ids ...clusterid.NodeID) {
 	c.t.Helper()
 	now := time.Now().Add(time.Millisecond).UnixNano() // Earlier writes may have taken no virtual time.
 	c.waitUntil("the witnesses report", 10*time.Second, func() bool {
-		return !slices.ContainsFunc(ids, func(id kv.NodeID) bool { return c.nodes[id].witnessedClosed.Load() < now })
+		return !slices.ContainsFunc(ids, func(id clusterid.NodeID) bool { return c.nodes[id].witnessedClosed.Load() < now })
 	})
 }
 
-func (c *cluster) describeWitness(id kv.NodeID) witness.LogState {
+func (c *cluster) describeWitness(id clusterid.NodeID) witness.LogState {
 	return c.nodes[id].manager.DescribeWitnessedLogs()[regionalGroup]
 }
 
@@ -164,7 +165,7 @@ func TestMemoryBoundStandbyResumesWithoutASnapshot(t *testing.T) {
 	for _, source := range []string{"leader", "own witness", "other witness"} {
 		t.Run(source, func(t *testing.T) {
 			runWitnessedGroup(t, func(t *testing.T, c *cluster) {
-				witnessNode := kv.NodeID(5)
+				witnessNode := clusterid.NodeID(5)
 				if source == "own witness" {
 					witnessNode = 4
 				}
@@ -218,7 +219,7 @@ func TestIdleGroupClosesFasterWhileCommitsWaitForItsExport(t *testing.T) {
 }
 
 func TestReplacedWitnessKeepsItsLogUntilOthersHavePassedIt(t *testing.T) {
-	for _, lastNode := range []kv.NodeID{4, 6} {
+	for _, lastNode := range []clusterid.NodeID{4, 6} {
 		t.Run(fmt.Sprint("last=", lastNode), func(t *testing.T) {
 			runWitnessedGroup(t, func(t *testing.T, c *cluster) {
 				hasLog := func() bool { return len(c.describeWitness(5).Ranges) > 0 }
@@ -258,17 +259,17 @@ func TestFencedWitnessAcceptsNothingAndIsDeletedAtRetirement(t *testing.T) {
 
 func TestX4RestartedNodeHasEveryGlobalEntryThatItApplied(t *testing.T) {
 	runCluster(t, 1, []int{3, 1}, func(t *testing.T, c *cluster) {
-		c.createGroup(kv.GlobalGroup, threeVoters)
-		for _, id := range []kv.NodeID{4, 3} {
+		c.createGroup(clusterid.GlobalGroup, threeVoters)
+		for _, id := range []clusterid.NodeID{4, 3} {
 			c.nodes[id].syncDelay.Store(int64(700 * time.Millisecond))
 			time.Sleep(2 * time.Second)
 			c.isolate(id)
-			expected := c.getStatus(id, kv.GlobalGroup).AppliedIndex
+			expected := c.getStatus(id, clusterid.GlobalGroup).AppliedIndex
 			c.crash(id)
 			c.nodes[id].syncDelay.Store(0)
 			c.start(id)
 			time.Sleep(100 * time.Millisecond)
-			if index := c.getStatus(id, kv.GlobalGroup).AppliedIndex; index < expected || expected < 5 {
+			if index := c.getStatus(id, clusterid.GlobalGroup).AppliedIndex; index < expected || expected < 5 {
 				t.Errorf("node %d had applied %d entries, and has %d after its restart", id, expected, index)
 			}
 			c.network.Heal()
@@ -326,12 +327,12 @@ func (c *cluster) injectWitnessFault() {
 	case 3:
 		c.network.ResetConnections(transporttest.GetHostName(id))
 	case 4, 5:
-		c.dropFlushedEntries(slices.DeleteFunc(c.listNodes(), func(id kv.NodeID) bool {
+		c.dropFlushedEntries(slices.DeleteFunc(c.listNodes(), func(id clusterid.NodeID) bool {
 			return c.random.IntN(4) == 0 || c.nodes[id].manager == nil
 		})...)
 	case 6:
 		order := c.random.Perm(4)
-		c.placeWitnesses(4, kv.NodeID(4+order[0]), kv.NodeID(4+order[1]))
+		c.placeWitnesses(4, clusterid.NodeID(4+order[0]), clusterid.NodeID(4+order[1]))
 	case 7:
 		if leader := c.findLeader(regionalGroup); leader != nil {
 			c.crash(leader.node)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/storage/wal"
 	"regionsql/internal/testutil"
@@ -44,7 +44,7 @@ func TestS24RegionThatRestartsInAPartitionServesStaleReads(t *testing.T) {
 }
 
 // clearCeiling leaves a stopped node without a ceiling, as a log of format version 3 is.
-func (c *skewedCluster) clearCeiling(t *testing.T, id kv.NodeID) {
+func (c *skewedCluster) clearCeiling(t *testing.T, id clusterid.NodeID) {
 	const ceilingRecordKind = 5
 	disk := c.CopyDisk(id)
 	log, err := wal.Open(wal.Options{FS: disk, Directory: "data/wal", SegmentSize: 32 << 10},
@@ -56,7 +56,7 @@ func (c *skewedCluster) clearCeiling(t *testing.T, id kv.NodeID) {
 }
 
 func TestS24UpgradeWithEarlierClocksHidesNoCommit(t *testing.T) {
-	for name, gateway := range map[string]kv.NodeID{"global voter": 1, "global read replica": 9} {
+	for name, gateway := range map[string]clusterid.NodeID{"global voter": 1, "global read replica": 9} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

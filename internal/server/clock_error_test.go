@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -25,7 +25,7 @@ func TestS2NodeRefusesServiceWhileItsClockErrorIsTooLarge(t *testing.T) {
 		var kernelErrors [4]atomic.Int64
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: []string{"us-east"},
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				config.ReadKernelClockError = newKernelErrorReader(&kernelErrors[id])
 			},
 		})
@@ -58,7 +58,7 @@ func TestSingleNodeIgnoresItsClockError(t *testing.T) {
 		var kernelError atomic.Int64
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: []string{"us-east"}, NodesPerRegion: 1,
-			Configure: func(_ kv.NodeID, config *server.Config) {
+			Configure: func(_ clusterid.NodeID, config *server.Config) {
 				config.ReadKernelClockError = newKernelErrorReader(&kernelError)
 			},
 		})

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -39,7 +39,7 @@ var membershipFiles = []string{"membership", "membership.copy"}
 // membership is what a node needs to find its cluster before any log is readable.
 type membership struct {
 	cluster string
-	node    kv.NodeID
+	node    clusterid.NodeID
 	// isBootstrapPending is set from init until this node has created its part of the global group.
 	isBootstrapPending bool
 	view               topology.Topology
@@ -60,7 +60,7 @@ func (m *membership) Code(c *codec.Codec) {
 // isComplete reports whether the view has the node, its region and the global group.
 func (m *membership) isComplete() bool {
 	node := m.view.Nodes[m.node]
-	return node != nil && int(node.Region) <= len(m.view.Regions) && m.view.Groups[kv.GlobalGroup] != nil
+	return node != nil && int(node.Region) <= len(m.view.Regions) && m.view.Groups[clusterid.GlobalGroup] != nil
 }
 
 // getTransportCluster returns the name under which nodes connect. Each fence of the global group changes it, which

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -15,7 +15,7 @@ import (
 func TestMajorityRestartsOnceRebootedDisksAreConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var markers [3]replication.LogMarker
-		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id clusterid.NodeID, config *server.Config) {
 			config.LogMarker = &markers[id-1]
 		}})
 		cluster.Kill(1, 2, 3)
@@ -31,7 +31,7 @@ func TestMajorityRestartsOnceRebootedDisksAreConfirmed(t *testing.T) {
 func TestCleanlyRebootedVoterReplacesALostOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// No node keeps its marker, so every restart is a reboot.
-		cluster := servertest.Start(t, servertest.Options{Configure: func(_ kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{Configure: func(_ clusterid.NodeID, config *server.Config) {
 			config.LogMarker = nil
 		}})
 		connection := cluster.Connect(7)

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -26,7 +26,7 @@ func runWithSizedDisk(t *testing.T, test func(*testing.T, *servertest.Cluster, *
 		disk := new(sizedFS)
 		disk.freeBytes.Store(500 << 20)
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion,
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				if id == 3 {
 					disk.FS, config.FS = config.FS, disk
 				}
@@ -87,7 +87,7 @@ func TestCompressibleRowsReserveTheirCompressedSize(t *testing.T) {
 func TestImportInTheReserveRefusesNoWrite(t *testing.T) {
 	runWithSizedDisk(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
 		time.Sleep(10 * time.Second) // The rows reach the store.
-		store := cluster.GetServer(3).Placement().Host.Engine.Group(kv.GlobalGroup)
+		store := cluster.GetServer(3).Placement().Host.Engine.Group(clusterid.GlobalGroup)
 		export, err := store.Export()
 		testutil.RequireNoError(t, err)
 		defer export.Close()

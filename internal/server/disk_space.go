@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/transport"
@@ -84,7 +84,7 @@ func (n *instance) limitReadReplicas(ctx context.Context, l *layers) {
 // fullDiskNotices holds when each node last reported a full disk.
 type fullDiskNotices struct {
 	mutex      sync.Mutex
-	receivedAt map[kv.NodeID]time.Time
+	receivedAt map[clusterid.NodeID]time.Time
 }
 
 func (f *fullDiskNotices) recordNotice(request transport.Request) {
@@ -93,10 +93,10 @@ func (f *fullDiskNotices) recordNotice(request transport.Request) {
 	f.receivedAt[request.From] = time.Now()
 }
 
-func (f *fullDiskNotices) listNodes() []kv.NodeID {
+func (f *fullDiskNotices) listNodes() []clusterid.NodeID {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.receivedAt, func(_ kv.NodeID, receivedAt time.Time) bool {
+	maps.DeleteFunc(f.receivedAt, func(_ clusterid.NodeID, receivedAt time.Time) bool {
 		return time.Since(receivedAt) > diskNoticeLifetime
 	})
 	return slices.Sorted(maps.Keys(f.receivedAt))
@@ -104,7 +104,7 @@ func (f *fullDiskNotices) listNodes() []kv.NodeID {
 
 // trackFullDisks sends and receives the notices until ctx ends.
 func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
-	notices := &fullDiskNotices{receivedAt: map[kv.NodeID]time.Time{}}
+	notices := &fullDiskNotices{receivedAt: map[clusterid.NodeID]time.Time{}}
 	n.transport.Handle(protocol.MethodNotifyFullDisk, notices.recordNotice)
 	n.transport.Handle(protocol.MethodReserveDiskSpace, func(call transport.Request) {
 		n.serveDiskReservation(call, call.From == l.host.Node)

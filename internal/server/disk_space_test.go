@@ -11,12 +11,12 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
 
-func expectDiskFull(t *testing.T, connection *pgx.Conn, node kv.NodeID, statement string) {
+func expectDiskFull(t *testing.T, connection *pgx.Conn, node clusterid.NodeID, statement string) {
 	t.Helper()
 	_, err := connection.Exec(t.Context(), statement)
 	if servertest.GetSQLState(err) != pgerrcode.DiskFull || !strings.Contains(err.Error(), fmt.Sprint("node ", node)) {
@@ -29,7 +29,7 @@ func TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := new(sizedFS)
 		disk.freeBytes.Store(500 << 20)
-		cluster := servertest.Start(t, servertest.Options{Configure: func(id kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{Configure: func(id clusterid.NodeID, config *server.Config) {
 			if id == 3 {
 				disk.FS, config.FS = config.FS, disk
 			}
@@ -71,7 +71,7 @@ func TestNearlyFullDiskDropsItsReadReplicasAndRebuildsThem(t *testing.T) {
 		disk := new(sizedFS)
 		disk.freeBytes.Store(500 << 20)
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1,
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				if id == 1 {
 					disk.FS, config.FS = config.FS, disk
 				}
@@ -126,7 +126,7 @@ func TestFilledDiskRestartsAndRecoversAfterDropTable(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1,
-			Configure: func(_ kv.NodeID, config *server.Config) { config.FS = smallFS{config.FS, t} }})
+			Configure: func(_ clusterid.NodeID, config *server.Config) { config.FS = smallFS{config.FS, t} }})
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, "CREATE TABLE filler (body text); CREATE TABLE kept (id int)")
 		expectDiskFull(t, connection, 1, fmt.Sprintf(insertRows, 1_000_000))

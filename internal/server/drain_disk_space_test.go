@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -18,7 +18,7 @@ func TestDrainDoesNotCountAVoterWithoutSpaceForItsBacklog(t *testing.T) {
 		disk := new(sizedFS)
 		disk.freeBytes.Store(500 << 20)
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion,
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				if id == 3 {
 					disk.FS, config.FS = config.FS, disk
 				}

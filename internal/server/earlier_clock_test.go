@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -27,13 +27,13 @@ type skewedCluster struct {
 	reboots bool
 	skew    time.Duration
 	// clocks holds the clock of each node's latest start.
-	clocks map[kv.NodeID]*hlc.Clock
+	clocks map[clusterid.NodeID]*hlc.Clock
 }
 
 // startSkewedCluster creates the table stock, with 5 units in its only row, in the last region.
 func startSkewedCluster(t *testing.T, options servertest.Options) *skewedCluster {
-	c := &skewedCluster{clocks: map[kv.NodeID]*hlc.Clock{}}
-	options.Configure = func(id kv.NodeID, config *server.Config) {
+	c := &skewedCluster{clocks: map[clusterid.NodeID]*hlc.Clock{}}
+	options.Configure = func(id clusterid.NodeID, config *server.Config) {
 		config.Clock.SetSkew(c.skew)
 		c.clocks[id] = config.Clock
 		if c.reboots {
@@ -149,7 +149,7 @@ func TestS24BackupIsRestoredWithEarlierClocks(t *testing.T) {
 		_, err := startSkewedCluster(t, options).Connect(1).PgConn().CopyTo(t.Context(), &backup,
 			"COPY regionsql.backup TO STDOUT")
 		testutil.RequireNoError(t, err)
-		options.Configure = func(_ kv.NodeID, config *server.Config) { config.Clock.SetSkew(-24 * time.Hour) }
+		options.Configure = func(_ clusterid.NodeID, config *server.Config) { config.Clock.SetSkew(-24 * time.Hour) }
 		target := servertest.Start(t, options)
 		// PgConn.CopyFrom waits on a mutex, which stops virtual time.
 		connection := target.Connect(1).PgConn()
@@ -176,14 +176,14 @@ func TestRestartWithEarlierClocksEndsADrain(t *testing.T) {
 func TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock(t *testing.T) {
 	for name, test := range map[string]struct {
 		skew           time.Duration
-		restartedNodes []kv.NodeID
+		restartedNodes []clusterid.NodeID
 		reboots        bool
 	}{
-		"restart with earlier clocks":  {skew: -12 * time.Second, restartedNodes: []kv.NodeID{1, 2}},
-		"reboot with earlier clocks":   {skew: -12 * time.Second, restartedNodes: []kv.NodeID{1, 2}, reboots: true},
+		"restart with earlier clocks":  {skew: -12 * time.Second, restartedNodes: []clusterid.NodeID{1, 2}},
+		"reboot with earlier clocks":   {skew: -12 * time.Second, restartedNodes: []clusterid.NodeID{1, 2}, reboots: true},
 		"step back":                    {skew: -12 * time.Second},
-		"restart":                      {restartedNodes: []kv.NodeID{1, 2}},
-		"reboot beside a running node": {restartedNodes: []kv.NodeID{1}, reboots: true},
+		"restart":                      {restartedNodes: []clusterid.NodeID{1, 2}},
+		"reboot beside a running node": {restartedNodes: []clusterid.NodeID{1}, reboots: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/tools/localcluster"
@@ -33,7 +33,7 @@ const (
 )
 
 // startFiveRegions starts a cluster with the round trips of the default topology, and two global tables.
-func startFiveRegions(t *testing.T, nodesPerRegion int, configure func(kv.NodeID, *server.Config)) *servertest.Cluster {
+func startFiveRegions(t *testing.T, nodesPerRegion int, configure func(clusterid.NodeID, *server.Config)) *servertest.Cluster {
 	topology := localcluster.NewDefaultTopology()
 	cluster := servertest.Start(t, servertest.Options{
 		Regions: topology.Regions, GetRoundTrip: topology.GetRoundTrip, NodesPerRegion: nodesPerRegion,
@@ -62,7 +62,7 @@ type probes struct {
 	startTimes map[int]time.Time
 }
 
-func startProbes(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID, statement string) *probes {
+func startProbes(t *testing.T, cluster *servertest.Cluster, nodes []clusterid.NodeID, statement string) *probes {
 	p := &probes{t: t, startTimes: map[int]time.Time{}}
 	var clients sync.WaitGroup
 	for number, node := range nodes {
@@ -132,7 +132,7 @@ func TestGlobalLeaderFailover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				cluster, gateways := startFiveRegions(t, 3, nil), []kv.NodeID{6, 9, 12, 15}
+				cluster, gateways := startFiveRegions(t, 3, nil), []clusterid.NodeID{6, 9, 12, 15}
 				createStock(t, cluster, 0)
 				leased, unleased := startProbes(t, cluster, gateways, readPrice), startProbes(t, cluster, gateways, readUnleased)
 				prices, reservations := startProbes(t, cluster, gateways, changePrice), startProbes(t, cluster, gateways, reserveStock)
@@ -153,10 +153,10 @@ func TestDrainAndRestartDelayNoGlobalReadOrWrite(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 4, nil)
-		prices, unleased := startProbes(t, cluster, []kv.NodeID{4, 4}, changePrice), startProbes(t, cluster, []kv.NodeID{8, 12, 16, 20}, readUnleased)
+		prices, unleased := startProbes(t, cluster, []clusterid.NodeID{4, 4}, changePrice), startProbes(t, cluster, []clusterid.NodeID{8, 12, 16, 20}, readUnleased)
 		warmUpProbes(prices, unleased)
 		for _, step := range []struct {
-			node  kv.NodeID
+			node  clusterid.NodeID
 			limit time.Duration
 		}{{2, 650 * time.Millisecond}, {1, 2 * time.Second}} {
 			cluster.GetServer(step.node).Drain(t.Context())
@@ -165,7 +165,7 @@ func TestDrainAndRestartDelayNoGlobalReadOrWrite(t *testing.T) {
 			prices.expectMaxLatency(fmt.Sprintf("price changes around the restart of node %d", step.node), step.limit)
 			unleased.expectMaxLatency("unleased reads", 100*time.Millisecond)
 		}
-		if leader := cluster.GetServer(4).Placement().Host.Router.FindLeader(kv.GlobalGroup); leader != 1 {
+		if leader := cluster.GetServer(4).Placement().Host.Router.FindLeader(clusterid.GlobalGroup); leader != 1 {
 			t.Errorf("node %d leads the global group, expected node 1", leader)
 		}
 	})
@@ -183,13 +183,13 @@ func TestReadsBypassASilentReplica(t *testing.T) {
 	for name, test := range map[string]struct {
 		readReplicaCount int
 		// pickIsolatedNode chooses among the read replicas in ap-northeast and the voters, leader first.
-		pickIsolatedNode        func(readReplicas, voters []kv.NodeID) kv.NodeID
+		pickIsolatedNode        func(readReplicas, voters []clusterid.NodeID) clusterid.NodeID
 		firstLimit, steadyLimit time.Duration
 	}{
-		"one of two read replicas": {2, func(replicas, _ []kv.NodeID) kv.NodeID { return slices.Max(replicas) }, localLimit + hedgeMargin, localLimit},
-		"a relay":                  {4, func(replicas, _ []kv.NodeID) kv.NodeID { return slices.Max(replicas[:2]) }, localLimit + hedgeMargin, localLimit},
-		"a follower":               {2, func(_, voters []kv.NodeID) kv.NodeID { return voters[1] }, localLimit, localLimit},
-		"the only read replica":    {1, func(replicas, _ []kv.NodeID) kv.NodeID { return replicas[0] }, 400 * time.Millisecond, homeLimit},
+		"one of two read replicas": {2, func(replicas, _ []clusterid.NodeID) clusterid.NodeID { return slices.Max(replicas) }, localLimit + hedgeMargin, localLimit},
+		"a relay":                  {4, func(replicas, _ []clusterid.NodeID) clusterid.NodeID { return slices.Max(replicas[:2]) }, localLimit + hedgeMargin, localLimit},
+		"a follower":               {2, func(_, voters []clusterid.NodeID) clusterid.NodeID { return voters[1] }, localLimit, localLimit},
+		"the only read replica":    {1, func(replicas, _ []clusterid.NodeID) clusterid.NodeID { return replicas[0] }, 400 * time.Millisecond, homeLimit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -197,14 +197,14 @@ func TestReadsBypassASilentReplica(t *testing.T) {
 				cluster := startFiveRegions(t, 4, nil)
 				createStock(t, cluster, test.readReplicaCount)
 				readers := cluster.ListNodes("ap-northeast")
-				var isolatedNode kv.NodeID
+				var isolatedNode clusterid.NodeID
 				for _, group := range cluster.GetServer(1).Placement().Host.GetTopology().Groups {
 					if group.Partition.Home == 2 && len(group.ReadReplicas) > 0 {
-						nearby := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(id kv.NodeID) bool { return !slices.Contains(readers, id) })
+						nearby := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(id clusterid.NodeID) bool { return !slices.Contains(readers, id) })
 						isolatedNode = test.pickIsolatedNode(nearby, group.Voters)
 					}
 				}
-				readers = slices.DeleteFunc(readers, func(id kv.NodeID) bool { return id == isolatedNode })
+				readers = slices.DeleteFunc(readers, func(id clusterid.NodeID) bool { return id == isolatedNode })
 				catalog, stock := startProbes(t, cluster, readers, readPrice), startProbes(t, cluster, readers, readStock)
 				warmUpProbes(catalog, stock)
 				time.Sleep(time.Second)
@@ -224,7 +224,7 @@ func TestReadsBypassASilentReplica(t *testing.T) {
 	}
 }
 
-func countRemoteRoundTrips(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID) (count int) {
+func countRemoteRoundTrips(t *testing.T, cluster *servertest.Cluster, nodes []clusterid.NodeID) (count int) {
 	for _, node := range nodes {
 		count += servertest.QueryValue[int](t, cluster.Connect(node),
 			"SELECT cross_region_round_trips FROM regionsql.statement_statistics WHERE query LIKE 'SELECT available%'")

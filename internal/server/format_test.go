@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -44,7 +44,7 @@ func TestDataDirectoryOfUnknownVersionIsRefused(t *testing.T) {
 func TestDataDirectoryIsUpgradedBeforeItsLogIsOpened(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isLogUnavailable atomic.Bool
-		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) {
 			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if isLogUnavailable.Load() && strings.Contains(operation.Path, "/wal") {
 					return errorfs.ErrInjected

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -111,9 +111,9 @@ func TestWriteUnderAnAdvisoryLockStaysAtItsGateway(t *testing.T) {
 
 func TestForwardingLeavesANodeWithABadClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clocks := map[kv.NodeID]*hlc.Clock{}
+		clocks := map[clusterid.NodeID]*hlc.Clock{}
 		cluster := servertest.Start(t, servertest.Options{
-			Configure: func(id kv.NodeID, config *server.Config) { clocks[id] = config.Clock },
+			Configure: func(id clusterid.NodeID, config *server.Config) { clocks[id] = config.Clock },
 		})
 		client := cluster.Connect(4)
 		servertest.Execute(t, client, "CREATE TABLE stock (id int PRIMARY KEY, n int) WITH (read_replicas = 0)")

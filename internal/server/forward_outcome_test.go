@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -25,10 +25,10 @@ var forwardedPurchases = []string{
 }
 
 func TestS28ForwardedWritesLearnTheirOutcomes(t *testing.T) {
-	for name, injectFault := range map[string]func(*servertest.Cluster, kv.NodeID){
-		"kill":    func(cluster *servertest.Cluster, leader kv.NodeID) { cluster.Kill(leader) },
-		"isolate": func(cluster *servertest.Cluster, leader kv.NodeID) { cluster.Isolate(leader) },
-		"reset": func(cluster *servertest.Cluster, leader kv.NodeID) {
+	for name, injectFault := range map[string]func(*servertest.Cluster, clusterid.NodeID){
+		"kill":    func(cluster *servertest.Cluster, leader clusterid.NodeID) { cluster.Kill(leader) },
+		"isolate": func(cluster *servertest.Cluster, leader clusterid.NodeID) { cluster.Isolate(leader) },
+		"reset": func(cluster *servertest.Cluster, leader clusterid.NodeID) {
 
 			cluster.Network.ResetConnections(servertest.GetHost(leader))
 			cluster.Network.Heal()
@@ -42,7 +42,7 @@ func TestS28ForwardedWritesLearnTheirOutcomes(t *testing.T) {
 	}
 }
 
-func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, kv.NodeID)) {
+func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, clusterid.NodeID)) {
 	const clientsPerStatement, period = 12, 120 * time.Millisecond
 	cluster := servertest.Start(t, servertest.Options{ClockSkew: 20 * time.Millisecond})
 	connection := cluster.Connect(1)
@@ -51,14 +51,14 @@ func testForwardedOutcomes(t *testing.T, injectFault func(*servertest.Cluster, k
 		CREATE TABLE carts (id int PRIMARY KEY, quantity int) WITH (home_region = 'eu-west')`)
 	servertest.Execute(t, connection, "INSERT INTO stock SELECT id, 0 FROM generate_series(0, 3) id; INSERT INTO carts VALUES (1, 1)")
 	time.Sleep(3 * time.Second)
-	leader := servertest.QueryValue[kv.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock'")
+	leader := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock'")
 
 	var clients sync.WaitGroup
 	var lastID atomic.Int64
 	acknowledgedCounts := make([]atomic.Int64, len(forwardedPurchases))
 	gateways := make([]*pgx.Conn, clientsPerStatement*len(forwardedPurchases))
 	for i := range gateways {
-		gateways[i] = cluster.Connect(kv.NodeID(1 + i%3))
+		gateways[i] = cluster.Connect(clusterid.NodeID(1 + i%3))
 	}
 	deadline := time.Now().Add(4 * time.Second)
 	for i, gateway := range gateways {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -43,8 +43,8 @@ func (w *counterWorkload) raiseKnown(id int, values [2]int64) (known [2]int64) {
 }
 
 // runClient repeats operation, with random pauses of up to maxPause, and reconnects after a failure of the connection.
-func (w *counterWorkload) runClient(ctx context.Context, node kv.NodeID, maxPause time.Duration,
-	operation func(context.Context, *pgx.Conn, kv.NodeID, *rand.Rand)) {
+func (w *counterWorkload) runClient(ctx context.Context, node clusterid.NodeID, maxPause time.Duration,
+	operation func(context.Context, *pgx.Conn, clusterid.NodeID, *rand.Rand)) {
 	random := rand.New(rand.NewPCG(w.cluster.Seed, uint64(node)+uint64(maxPause)))
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		connection, err := w.cluster.TryConnect(ctx, node)
@@ -58,7 +58,7 @@ func (w *counterWorkload) runClient(ctx context.Context, node kv.NodeID, maxPaus
 	}
 }
 
-func (w *counterWorkload) incrementPair(ctx context.Context, connection *pgx.Conn, _ kv.NodeID, random *rand.Rand) {
+func (w *counterWorkload) incrementPair(ctx context.Context, connection *pgx.Conn, _ clusterid.NodeID, random *rand.Rand) {
 	id, value := random.IntN(counterCount), int64(0)
 	err := connection.QueryRow(ctx, `WITH other AS (UPDATE second_counters SET value = value + 1 WHERE id = $1)
 		UPDATE first_counters SET value = value + 1 WHERE id = $1 RETURNING value`, id).Scan(&value)
@@ -67,7 +67,7 @@ func (w *counterWorkload) incrementPair(ctx context.Context, connection *pgx.Con
 	}
 }
 
-func (w *counterWorkload) readCounters(ctx context.Context, connection *pgx.Conn, node kv.NodeID, random *rand.Rand) {
+func (w *counterWorkload) readCounters(ctx context.Context, connection *pgx.Conn, node clusterid.NodeID, random *rand.Rand) {
 	query := []string{
 		"SELECT value, -1 FROM first_counters WHERE id = $1",
 		"SELECT -1, value FROM second_counters WHERE id = $1",

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -34,7 +34,7 @@ func TestCatchUpAfterACutStallsNoOtherRegion(t *testing.T) {
 				}
 				writers := startProbes(t, cluster, cluster.ListNodes()[:writerCount],
 					"BEGIN; SELECT pg_sleep(0.05); "+writeBlob+"; COMMIT")
-				local := startProbes(t, cluster, []kv.NodeID{1, 2, 3, 6}, reserveLocally)
+				local := startProbes(t, cluster, []clusterid.NodeID{1, 2, 3, 6}, reserveLocally)
 				cluster.Isolate(cluster.ListNodes("eu-west")...)
 				time.Sleep(time.Minute)
 				warmUpProbes(writers, local)
@@ -63,7 +63,7 @@ func TestGlobalLeadershipReturnsInOneTransfer(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 3, nil)
-		prices := startProbes(t, cluster, []kv.NodeID{6, 9, 12, 15}, changePrice)
+		prices := startProbes(t, cluster, []clusterid.NodeID{6, 9, 12, 15}, changePrice)
 		cluster.Isolate(1, 2, 3)
 		warmUpProbes(prices)
 		warmUpProbes(prices)
@@ -72,7 +72,7 @@ func TestGlobalLeadershipReturnsInOneTransfer(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		cluster.Network.Heal()
 		servertest.WaitUntil(t, 5*time.Second, func() error {
-			switch leader := cluster.GetServer(6).Placement().Host.Router.FindLeader(kv.GlobalGroup); leader {
+			switch leader := cluster.GetServer(6).Placement().Host.Router.FindLeader(clusterid.GlobalGroup); leader {
 			case 1:
 				return nil
 			case 2:
@@ -94,7 +94,7 @@ func TestRegionalLeaderWithoutAQuorumReleasesItsCallers(t *testing.T) {
 		leader, connection := findStockLeader(t, cluster, "us-west"), cluster.Connect(3)
 		const reserve = "UPDATE stock SET available = available - 1 WHERE region = 'us-west' AND id = 0"
 		servertest.Execute(t, connection, "BEGIN;"+reserve+"; COMMIT")
-		setBlocked(cluster, []kv.NodeID{leader}, cluster.ListNodes("us-west"))
+		setBlocked(cluster, []clusterid.NodeID{leader}, cluster.ListNodes("us-west"))
 		start := time.Now()
 		servertest.Execute(t, connection, "BEGIN;"+reserve+"; COMMIT")
 		if elapsed := time.Since(start); elapsed > 2*time.Second {
@@ -110,7 +110,7 @@ func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shortTimeout = 500 * time.Millisecond
 		const insertPrice = "INSERT INTO prices VALUES (100 + 1e9 * random(), $1)"
-		cluster, nodes := startFiveRegions(t, 3, nil), []kv.NodeID{10, 11, 12, 13, 14, 15}
+		cluster, nodes := startFiveRegions(t, 3, nil), []clusterid.NodeID{10, 11, 12, 13, 14, 15}
 		prices := startProbes(t, cluster, nodes, "BEGIN; SET LOCAL unavailable_timeout = '2s';"+insertPrice+"; COMMIT")
 		var clients sync.WaitGroup
 		endTime := time.Now().Add(8 * time.Second)

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/server/serverpb"
@@ -151,7 +151,7 @@ func planCluster(nodes []*nodeDescription, regions []string, voterCount int) (*t
 		if records[i], err = buildNodeRecord(node, regions, nodes[0].maxClockOffset); err != nil {
 			return nil, err
 		}
-		records[i].ID = kv.NodeID(i + 1)
+		records[i].ID = clusterid.NodeID(i + 1)
 	}
 	if len(regions) == 0 || len(regions) > topology.MaxRegionCount {
 		return nil, fmt.Errorf("the nodes are in %d regions, but a cluster has 1 to %d",

@@ -14,8 +14,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -58,7 +58,7 @@ type instance struct {
 
 type identity struct {
 	cluster  string
-	node     kv.NodeID
+	node     clusterid.NodeID
 	registry *placement.Registry
 	// isBootstrapPending is that of the membership that the instance started with.
 	isBootstrapPending bool
@@ -118,21 +118,21 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	return n
 }
 
-func (n *instance) findNode(id kv.NodeID) *topology.Node {
+func (n *instance) findNode(id clusterid.NodeID) *topology.Node {
 	if self := n.identity.Load(); self != nil {
 		return self.registry.Get().Nodes[id]
 	}
 	return nil
 }
 
-func (n *instance) resolveNode(id kv.NodeID) string {
+func (n *instance) resolveNode(id clusterid.NodeID) string {
 	if node := n.findNode(id); node != nil {
 		return node.Address
 	}
 	return ""
 }
 
-func (n *instance) getMemberRegion(id kv.NodeID) kv.RegionID {
+func (n *instance) getMemberRegion(id clusterid.NodeID) clusterid.RegionID {
 	if node := n.findNode(id); node != nil && node.State != topology.Decommissioned {
 		return node.Region
 	}

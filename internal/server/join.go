@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/recovery"
@@ -193,7 +193,7 @@ func checkSameFence(started *nodeDescription, fence topology.GroupFence) error {
 
 // getJoinableRegions returns view.Regions with "" in place of each dropped one. It keeps that of node until the
 // drop has finished, since the global group may need its vote.
-func getJoinableRegions(view *topology.Topology, node kv.NodeID) []string {
+func getJoinableRegions(view *topology.Topology, node clusterid.NodeID) []string {
 	names := make([]string, len(view.Regions))
 	if member := view.Nodes[node]; member != nil && member.State == topology.Decommissioning {
 		names[member.Region-1] = view.GetRegionName(member.Region)
@@ -206,7 +206,7 @@ func getJoinableRegions(view *topology.Topology, node kv.NodeID) []string {
 
 // buildNodeRecord checks that a node fits a cluster with regions and maxClockOffset.
 func buildNodeRecord(started *nodeDescription, regions []string, maxClockOffset time.Duration) (*topology.Node, error) {
-	region := kv.RegionID(slices.Index(regions, started.region) + 1)
+	region := clusterid.RegionID(slices.Index(regions, started.region) + 1)
 	if region == 0 {
 		return nil, fmt.Errorf("the node at %s is in region %q, but the cluster's regions are %q; "+
 			"regionsql region add adds one", started.address, started.region, schema.ListRegionNames(regions))

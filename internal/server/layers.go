@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/health"
 	"regionsql/internal/hlc"
@@ -13,6 +14,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/txn"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/placement"
 	"regionsql/internal/recovery"
@@ -64,9 +66,9 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 		return nil, err
 	}
 	view := self.registry.Get()
-	if voters := view.Groups[kv.GlobalGroup].Voters; self.isBootstrapPending &&
-		view.Groups[kv.GlobalGroup].Version == 0 && slices.Contains(voters, self.node) {
-		if err := l.replication.Bootstrap(kv.GlobalGroup, voters); err != nil {
+	if voters := view.Groups[clusterid.GlobalGroup].Voters; self.isBootstrapPending &&
+		view.Groups[clusterid.GlobalGroup].Version == 0 && slices.Contains(voters, self.node) {
+		if err := l.replication.Bootstrap(clusterid.GlobalGroup, voters); err != nil {
 			return nil, err
 		}
 	}
@@ -81,7 +83,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 		return nil, err
 	}
 	n.Clock.SetQuorumCheck(func(peers []uint32) bool {
-		return self.registry.Get().Groups[kv.GlobalGroup].HasQuorum(func(voter kv.NodeID) bool {
+		return self.registry.Get().Groups[clusterid.GlobalGroup].HasQuorum(func(voter clusterid.NodeID) bool {
 			return voter == self.node || slices.Contains(peers, uint32(voter))
 		})
 	})
@@ -133,7 +135,7 @@ func (n *instance) validateClock(self *identity, engine *storage.Engine) error {
 		if err != nil {
 			return err
 		}
-		if group != kv.GlobalGroup {
+		if group != clusterid.GlobalGroup {
 			floor = max(floor, state.FlushedThrough)
 		}
 	}
@@ -164,7 +166,7 @@ func (n *instance) waitForClockFloor() error {
 }
 
 func (n *instance) validateClockWith(ctx context.Context, nodes []*topology.Node) error {
-	var peers []kv.NodeID
+	var peers []clusterid.NodeID
 	for _, peer := range nodes {
 		peers = append(peers, peer.ID)
 	}
@@ -172,10 +174,10 @@ func (n *instance) validateClockWith(ctx context.Context, nodes []*topology.Node
 }
 
 // listNearPeers returns the other nodes of node's region and the other voters of the global group.
-func listNearPeers(view *topology.Topology, node kv.NodeID) []*topology.Node {
+func listNearPeers(view *topology.Topology, node clusterid.NodeID) []*topology.Node {
 	return slices.DeleteFunc(view.ListNodes(), func(peer *topology.Node) bool {
 		return peer.ID == node ||
-			peer.Region != view.Nodes[node].Region && !view.Groups[kv.GlobalGroup].HasReplica(peer.ID)
+			peer.Region != view.Nodes[node].Region && !view.Groups[clusterid.GlobalGroup].HasReplica(peer.ID)
 	})
 }
 
@@ -214,10 +216,10 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 func (n *instance) openGateway(self *identity, l *layers) {
 	l.gateway = txn.NewGateway(txn.Config{
 		Host: l.host, MemoryBudgetBytes: n.TransactionMemoryBytes, HasDiskSpace: n.hasDiskSpace,
-		EnsurePartitions: func(ctx context.Context, partitions []kv.Partition) error {
+		EnsurePartitions: func(ctx context.Context, partitions []kvkey.Partition) error {
 			return l.placement.EnsurePartitions(ctx, partitions)
 		},
-		PlaceEmptySpan: func(ctx context.Context, span kv.Span) { l.placement.PlaceEmptySpan(ctx, span) },
+		PlaceEmptySpan: func(ctx context.Context, span kvkey.Span) { l.placement.PlaceEmptySpan(ctx, span) },
 	})
 	// Commits ignore their clients' cancellation, so they must end before the SQL server can close.
 	context.AfterFunc(n.ctx, l.gateway.Close)
@@ -255,7 +257,7 @@ func (n *instance) openJobs(l *layers) {
 			}
 			return l.host.CountPointRequests() + l.sqlEngine.GetTotals().StatementCount
 		},
-		EstimateBytes: func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error) {
+		EstimateBytes: func(spans []kvkey.Span, scan func([]kv.Scan) error) (int64, error) {
 			return tablestats.EstimateBytes(spans, scan)
 		},
 	})
@@ -279,7 +281,7 @@ func (n *instance) openSQL(self *identity, l *layers, notifications notify.Confi
 			}
 			return run.Run(ctx, request.Input)
 		},
-		ListPeers: func() (peers []kv.NodeID) {
+		ListPeers: func() (peers []clusterid.NodeID) {
 			for _, peer := range self.registry.Get().ListNodes() {
 				if peer.ID != self.node {
 					peers = append(peers, peer.ID)

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // isFollower reports whether this node leads no regional group while another node of its region probably
 // does. In a region without any leader no node is a follower, so leader-routed clients can still connect.
 func (l *layers) isFollower() bool {
-	knownLeaders := map[kv.GroupID]kv.NodeID{}
+	knownLeaders := map[clusterid.GroupID]clusterid.NodeID{}
 	for _, status := range l.replication.GetStatus() {
 		knownLeaders[status.Group] = status.Leader
 	}

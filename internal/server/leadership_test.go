@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -28,11 +28,11 @@ func connectToAny(t *testing.T, cluster *servertest.Cluster, hosts, parameters s
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close(context.Background()) })
 	node := servertest.QueryValue[int](t, connection, "SELECT pg_backend_pid() >> 18")
-	return connection, servertest.GetHost(kv.NodeID(node))
+	return connection, servertest.GetHost(clusterid.NodeID(node))
 }
 
 // listLeaders returns those of nodes that a load balancer would use.
-func listLeaders(t *testing.T, cluster *servertest.Cluster, nodes ...kv.NodeID) (leaders []kv.NodeID) {
+func listLeaders(t *testing.T, cluster *servertest.Cluster, nodes ...clusterid.NodeID) (leaders []clusterid.NodeID) {
 	t.Helper()
 	client := http.Client{Transport: &http.Transport{DialContext: cluster.Dial, DisableKeepAlives: true}}
 	for _, node := range nodes {

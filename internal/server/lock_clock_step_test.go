@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -55,17 +55,17 @@ func TestLockOutlastsARestartOfAllPeersAfterAForwardStep(t *testing.T) {
 	checkLockAfterStepAndRestart(t, 1, 2, 3)
 }
 
-func checkLockAfterStepAndRestart(t *testing.T, restartedNodes ...kv.NodeID) {
+func checkLockAfterStepAndRestart(t *testing.T, restartedNodes ...clusterid.NodeID) {
 	synctest.Test(t, func(t *testing.T) {
-		skew, clocks := -time.Hour, map[kv.NodeID]*hlc.Clock{}
+		skew, clocks := -time.Hour, map[clusterid.NodeID]*hlc.Clock{}
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: oneRegion, NodesPerRegion: 4,
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				config.Clock.SetSkew(skew)
 				clocks[id] = config.Clock
 			},
 		})
-		expectHeldLock := func(node kv.NodeID) {
+		expectHeldLock := func(node clusterid.NodeID) {
 			t.Helper()
 			if servertest.QueryValue[bool](t, cluster.Connect(node), "SELECT pg_try_advisory_xact_lock(1)") {
 				t.Errorf("node %d granted the lock that a session of node 4 holds", node)
@@ -102,7 +102,7 @@ func TestExpiredGrantDoesNotBlockARestartedCluster(t *testing.T) {
 		cluster := startSkewedCluster(t, servertest.Options{Regions: oneRegion})
 		servertest.Execute(t, cluster.Connect(3), "BEGIN; LOCK stock")
 		cluster.Isolate(3)
-		for _, node := range []kv.NodeID{3, 2, 1} {
+		for _, node := range []clusterid.NodeID{3, 2, 1} {
 			cluster.Kill(node)
 		}
 		cluster.Network.Heal()

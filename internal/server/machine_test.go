@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
@@ -17,9 +17,9 @@ func TestNodesWithOneHostShareAMachine(t *testing.T) {
 		"db:1 db:2":             false,
 		"10.0.0.1:1 10.0.0.2:1": true,
 	} {
-		view := &topology.Topology{Nodes: map[kv.NodeID]*topology.Node{}}
+		view := &topology.Topology{Nodes: map[clusterid.NodeID]*topology.Node{}}
 		for index, address := range strings.Fields(addresses) {
-			view.Nodes[kv.NodeID(index+1)] = &topology.Node{ID: kv.NodeID(index + 1), Address: address}
+			view.Nodes[clusterid.NodeID(index+1)] = &topology.Node{ID: clusterid.NodeID(index + 1), Address: address}
 		}
 		if actual := spansSeveralMachines(view); actual != expected {
 			t.Errorf("spansSeveralMachines(%s) = %t, expected %t", addresses, actual, expected)

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/schema"
 )
@@ -35,7 +36,7 @@ func TestCollectorDoesNotDelayALongMigration(t *testing.T) {
 		for number := range tableCount {
 			executeWithin(t, connection, time.Second, fmt.Sprintf("ALTER TABLE p%d ADD PRIMARY KEY (id)", number))
 		}
-		garbage := kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
+		garbage := kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.SchemaKeyspace, schema.CleanupIndex))
 		servertest.WaitUntil(t, 80*time.Second, func() error {
 			session := cluster.GetStore(1).NewSession()
 			return kv.RunTransaction(t.Context(), session, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {

@@ -9,14 +9,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
 const createEuropeanOrders = "CREATE TABLE orders (id int PRIMARY KEY) WITH (home_region = 'eu-west')"
 
 // killAndDetect returns once node 1 counts nodes as unreachable.
-func killAndDetect(cluster *servertest.Cluster, nodes ...kv.NodeID) {
+func killAndDetect(cluster *servertest.Cluster, nodes ...clusterid.NodeID) {
 	cluster.Kill(nodes...)
 	for _, node := range nodes {
 		for cluster.GetServer(1).Placement().Host.Transport.IsReachable(node) {
@@ -61,7 +61,7 @@ func TestMoveTargetListsUnreachableVoters(t *testing.T) {
 		servertest.Execute(t, connection, createEuropeanOrders)
 		killAndDetect(cluster, 9)
 		target := servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('orders', 1)")
-		if voters := cluster.GetServer(1).Placement().Registry.Get().Groups[kv.GroupID(target)].Voters; len(voters) != 3 {
+		if voters := cluster.GetServer(1).Placement().Registry.Get().Groups[clusterid.GroupID(target)].Voters; len(voters) != 3 {
 			t.Errorf("the target has the voters %v, expected 3", voters)
 		}
 	})
@@ -76,7 +76,7 @@ func TestRecoveryNeedsAMajorityOfTheNewVoters(t *testing.T) {
 		for _, node := range cluster.ListNodes("eu-west") {
 			cluster.Wipe(node)
 		}
-		recoverAfterStart := func(node kv.NodeID) error {
+		recoverAfterStart := func(node clusterid.NodeID) error {
 			cluster.Restart(node)
 			time.Sleep(10 * time.Second)
 			_, err := cluster.Recover(t.Context(), 1, servertest.RecoverOptions{Name: "eu-west", AcceptsDataLoss: true})
@@ -108,7 +108,7 @@ func TestRecoveredGlobalGroupLeadsOnlyWithItsQuorum(t *testing.T) {
 		for ; len(result) == 0 && !t.Failed(); time.Sleep(time.Millisecond) {
 			for _, node := range cluster.ListNodes("eu-west") {
 				controller := cluster.GetServer(node).Placement()
-				if controller.IsLeader(kv.GlobalGroup) && len(controller.Replication.GetStatus()[0].Voters) == 1 {
+				if controller.IsLeader(clusterid.GlobalGroup) && len(controller.Replication.GetStatus()[0].Voters) == 1 {
 					t.Errorf("node %d accepts commits as the only voter", node)
 				}
 			}

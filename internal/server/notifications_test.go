@@ -12,11 +12,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
-func connectListener(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) *pgx.Conn {
+func connectListener(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) *pgx.Conn {
 	listener := cluster.Connect(node)
 	servertest.Execute(t, listener, "LISTEN jobs")
 	return listener
@@ -78,7 +78,7 @@ func TestRetriesRepeatNoNotification(t *testing.T) {
 		listener := connectListener(t, cluster, 3)
 		servertest.Execute(t, listener, "CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0)")
 		var senders sync.WaitGroup
-		nodes := []kv.NodeID{1, 1, 1, 2}
+		nodes := []clusterid.NodeID{1, 1, 1, 2}
 		for _, node := range nodes {
 			sender := cluster.Connect(node)
 			senders.Go(func() {

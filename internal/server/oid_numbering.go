@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
@@ -112,8 +113,8 @@ func (n *instance) fetchOIDNumbering() (numbering schema.OIDNumbering, isFinal b
 	eventloop.Detach()
 	ctx, cancel := context.WithTimeout(n.ctx, numberingRequestTimeout)
 	defer cancel()
-	group := n.identity.Load().registry.Get().Groups[kv.GlobalGroup]
-	latest, origins := n.upgradeOrigin, map[kv.NodeID]upgradeOrigin{}
+	group := n.identity.Load().registry.Get().Groups[clusterid.GlobalGroup]
+	latest, origins := n.upgradeOrigin, map[clusterid.NodeID]upgradeOrigin{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, voter := range group.Voters {
@@ -131,5 +132,5 @@ func (n *instance) fetchOIDNumbering() (numbering schema.OIDNumbering, isFinal b
 	}
 	calls.Wait()
 	return latest.numbering, len(origins) == len(group.Voters) ||
-		group.HasQuorum(func(voter kv.NodeID) bool { return origins[voter].numbering != 0 })
+		group.HasQuorum(func(voter clusterid.NodeID) bool { return origins[voter].numbering != 0 })
 }

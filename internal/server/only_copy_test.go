@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -79,7 +79,7 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := servertest.Start(t, servertest.Options{
-					Regions: oneRegion, NodesPerRegion: 1, Configure: func(_ kv.NodeID, config *server.Config) {
+					Regions: oneRegion, NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) {
 						if test.reboots {
 							config.LogMarker = nil
 						}
@@ -143,7 +143,7 @@ func TestOnlyVoterRefillsALostStoreFromReadReplicas(t *testing.T) {
 	for _, regions := range [][]string{nil, oneRegion} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := servertest.Start(t, servertest.Options{Regions: regions, NodesPerRegion: 1})
-			voter := kv.NodeID(len(cluster.Regions))
+			voter := clusterid.NodeID(len(cluster.Regions))
 			connection := cluster.Connect(voter)
 			servertest.Execute(t, connection,
 				"CREATE TABLE notes (id int PRIMARY KEY, body text) WITH (home_region = '"+cluster.Regions[voter-1]+"')")

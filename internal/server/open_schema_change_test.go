@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -126,7 +126,7 @@ func TestConcurrentBlocksCreateDistinctTables(t *testing.T) {
 		checker, _ := connectToNewSchema(t, cluster)
 		var sessions sync.WaitGroup
 		for session := range sessionCount {
-			connection, random := cluster.Connect(kv.NodeID(1+session%3)), rand.New(rand.NewPCG(1, uint64(session)))
+			connection, random := cluster.Connect(clusterid.NodeID(1+session%3)), rand.New(rand.NewPCG(1, uint64(session)))
 			sessions.Go(func() {
 				for number := session * blockCount; number < (session+1)*blockCount; number++ {
 					script := fmt.Sprintf(`CREATE TABLE t%d (id serial PRIMARY KEY, n int UNIQUE); TRUNCATE t%[1]d;

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -27,7 +27,7 @@ const (
 		COMMIT`
 )
 
-func setBlocked(cluster *servertest.Cluster, senders, receivers []kv.NodeID) {
+func setBlocked(cluster *servertest.Cluster, senders, receivers []clusterid.NodeID) {
 	for _, from := range senders {
 		for _, to := range receivers {
 			cluster.Network.SetBlocked(servertest.GetHost(from), servertest.GetHost(to), true)
@@ -35,8 +35,8 @@ func setBlocked(cluster *servertest.Cluster, senders, receivers []kv.NodeID) {
 	}
 }
 
-func findStockLeader(t *testing.T, cluster *servertest.Cluster, region string) kv.NodeID {
-	return kv.NodeID(servertest.QueryValue[int](t, cluster.Connect(15),
+func findStockLeader(t *testing.T, cluster *servertest.Cluster, region string) clusterid.NodeID {
+	return clusterid.NodeID(servertest.QueryValue[int](t, cluster.Connect(15),
 		"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1", region))
 }
 
@@ -48,7 +48,7 @@ func TestEveryRegionCommitsWhileOneLinkIsDown(t *testing.T) {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				cluster, gateways := startFiveRegions(t, 3, nil), []kv.NodeID{3, 6, 9, 12, 15}
+				cluster, gateways := startFiveRegions(t, 3, nil), []clusterid.NodeID{3, 6, 9, 12, 15}
 				createStock(t, cluster, 1)
 				senders, receivers := cluster.ListNodes(test.from), cluster.ListNodes(test.to)
 				local := startProbes(t, cluster, gateways, reserveLocally)
@@ -77,11 +77,11 @@ func TestEveryRegionCommitsWhileOneLinkIsDown(t *testing.T) {
 func TestClusterSurvivesThreeDeadMachinesAndRepairsTheGlobalGroup(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startFiveRegions(t, 3, func(_ kv.NodeID, config *server.Config) {
+		cluster := startFiveRegions(t, 3, func(_ clusterid.NodeID, config *server.Config) {
 			config.Placement.DeadNodeTimeout = 3 * time.Second
 		})
 		createStock(t, cluster, 0)
-		gateways := []kv.NodeID{3, 6, 9, 12, 15}
+		gateways := []clusterid.NodeID{3, 6, 9, 12, 15}
 		local := startProbes(t, cluster, gateways, reserveLocally)
 		across := startProbes(t, cluster, gateways, reserveStock)
 		warmUpProbes(local, across)
@@ -105,7 +105,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 				cluster := startFiveRegions(t, 3, nil)
 				createStock(t, cluster, 0)
 				leader := findStockLeader(t, cluster, "us-west")
-				others := slices.DeleteFunc(cluster.ListNodes("us-west"), func(id kv.NodeID) bool {
+				others := slices.DeleteFunc(cluster.ListNodes("us-west"), func(id clusterid.NodeID) bool {
 					return id == leader
 				})
 				local := startProbes(t, cluster, others, reserveLocally)
@@ -248,7 +248,7 @@ func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
 func TestGlobalLeaderThatItsOwnRegionCannotReachHandsOver(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster, leader, neighbours := startFiveRegions(t, 3, nil), []kv.NodeID{1}, []kv.NodeID{2, 3}
+		cluster, leader, neighbours := startFiveRegions(t, 3, nil), []clusterid.NodeID{1}, []clusterid.NodeID{2, 3}
 		createStock(t, cluster, 0)
 		across := startProbes(t, cluster, neighbours, fmt.Sprintf(reserveAcross, "eu-west"))
 		warmUpProbes(across)

@@ -11,14 +11,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
 // The tables are in the region of localNode.
 const (
-	localNode  kv.NodeID = 1
-	remoteNode kv.NodeID = 2
+	localNode  clusterid.NodeID = 1
+	remoteNode clusterid.NodeID = 2
 
 	createSales = `CREATE TABLE sales (id int PRIMARY KEY, day int, units int, returns int, note text);
 		CREATE TABLE totals (total bigint)`
@@ -48,7 +48,7 @@ var salesChanges = []struct {
 
 // beginScan returns a new connection in a block that has scanned and written. A distinct label keeps the scan from
 // learning to lock.
-func beginScan(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, label int) *pgx.Conn {
+func beginScan(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID, label int) *pgx.Conn {
 	scanner := cluster.Connect(node)
 	query := strings.Replace(sumSales, " FROM", fmt.Sprintf(" AS sum%d FROM", label), 1)
 	servertest.Execute(t, scanner, "BEGIN;"+query+";"+insertTotal)
@@ -60,7 +60,7 @@ func getConflictCode(isConflict bool) string { return map[bool]string{true: "400
 func TestS30ScanConflictsOnlyWithMatchingRows(t *testing.T) {
 	for _, test := range []struct {
 		name, locality string
-		node           kv.NodeID
+		node           clusterid.NodeID
 		pause          time.Duration
 	}{
 		{"local", "regional", localNode, 0},

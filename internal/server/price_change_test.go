@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Each checkout reads eight prices, one of which changes every 250 ms: less than the time of one attempt.
@@ -21,7 +21,7 @@ func TestPriceChangesStarveNoCrossRegionCheckout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 1, nil)
 		createStock(t, cluster, 0)
-		checkouts := startProbes(t, cluster, []kv.NodeID{1, 2, 4, 5}, checkOut)
+		checkouts := startProbes(t, cluster, []clusterid.NodeID{1, 2, 4, 5}, checkOut)
 		changes := startProbes(t, cluster, nil, changePrice)
 		var writers sync.WaitGroup
 		for id := range productCount {

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/server/serverpb"
 	"regionsql/internal/transport"
@@ -40,7 +40,7 @@ func isRefused(err error) bool {
 // nodeDescription is how a node was started. cluster and node are zero until it has joined.
 type nodeDescription struct {
 	cluster               string
-	node                  kv.NodeID
+	node                  clusterid.NodeID
 	region, zone, address string
 	maxClockOffset        time.Duration
 	startTime             hlc.Timestamp
@@ -62,7 +62,7 @@ func encodeDescription(d *nodeDescription) *serverpb.NodeDescription {
 
 func decodeDescription(m *serverpb.NodeDescription) *nodeDescription {
 	return &nodeDescription{
-		cluster: m.Cluster, node: kv.NodeID(m.Node), region: m.Region, zone: m.Zone, address: m.Address,
+		cluster: m.Cluster, node: clusterid.NodeID(m.Node), region: m.Region, zone: m.Zone, address: m.Address,
 		maxClockOffset: time.Duration(m.MaxClockOffsetNanoseconds), startTime: hlc.Timestamp(m.StartTime),
 		fenceTime: hlc.Timestamp(m.FenceTime), run: m.Run, joinAddresses: m.JoinAddresses,
 		versions: clusterversion.Range{Oldest: clusterversion.Version(m.OldestVersion), Latest: clusterversion.Version(m.LatestVersion)},
@@ -78,7 +78,7 @@ func encodeMembership(member *membership) *serverpb.Membership {
 
 // receiveMembership is adoptMembership for a message.
 func (n *instance) receiveMembership(m *serverpb.Membership) error {
-	member := &membership{cluster: m.Cluster, node: kv.NodeID(m.Node), isBootstrapPending: m.IsBootstrapPending}
+	member := &membership{cluster: m.Cluster, node: clusterid.NodeID(m.Node), isBootstrapPending: m.IsBootstrapPending}
 	if codec.Decode(m.Topology, &member.view) != nil || !member.isComplete() {
 		return codec.ErrMalformed
 	}

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/server/servertest"
 )
@@ -25,7 +25,7 @@ func TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds(t *testing.T) {
 				servertest.Execute(t, holder, "BEGIN")
 				servertest.Execute(t, holder, replaceStock, 1)
 				cluster.Isolate(cluster.ListNodes("ap-northeast")...)
-				waiter := startProbes(t, cluster, []kv.NodeID{2}, replaceStock)
+				waiter := startProbes(t, cluster, []clusterid.NodeID{2}, replaceStock)
 				time.Sleep(protocol.MaxHolderLag)
 				servertest.Execute(t, holder, changePrice, 1)
 				servertest.Execute(t, holder, "COMMIT")

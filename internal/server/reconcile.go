@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -59,7 +59,7 @@ func (n *instance) joinAndServe() error {
 		return nil
 	})
 	n.startInfallibleTask(func(ctx context.Context) {
-		var peers []kv.NodeID
+		var peers []clusterid.NodeID
 		for _, peer := range listNearPeers(self.registry.Get(), self.node) {
 			peers = append(peers, peer.ID)
 		}

@@ -12,14 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
 
 var oneRegion = []string{"us-east"}
 
-func waitUntilVoterAgain(t *testing.T, cluster *servertest.Cluster, id kv.NodeID) {
+func waitUntilVoterAgain(t *testing.T, cluster *servertest.Cluster, id clusterid.NodeID) {
 	t.Helper()
 	cluster.WaitUntilReady(id)
 	time.Sleep(3 * time.Second)
@@ -52,7 +52,7 @@ func flipByte(t *testing.T, disk vfs.FS, pattern string) {
 	}
 }
 
-func flushStore(t *testing.T, cluster *servertest.Cluster, id kv.NodeID) {
+func flushStore(t *testing.T, cluster *servertest.Cluster, id clusterid.NodeID) {
 	time.Sleep(5 * time.Second) // Rows reach the store when they are folded.
 	testutil.RequireNoError(t, cluster.GetServer(id).Placement().Host.Engine.Flush())
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -25,7 +25,7 @@ func (c *Config) verifyOrAllowRefill(view *topology.Topology) error {
 	for _, id := range missingGroups {
 		group := view.Groups[id]
 		isOnlyReplica := group != nil && len(group.Voters) == 1 && len(group.ReadReplicas) == 0
-		if isOnlyReplica && (id != kv.GlobalGroup || len(view.ListNodes()) == 1) {
+		if isOnlyReplica && (id != clusterid.GlobalGroup || len(view.ListNodes()) == 1) {
 			return refusal
 		}
 	}

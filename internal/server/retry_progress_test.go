@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -119,7 +119,7 @@ func TestOldReadingBlockFailsOnlyForASecondUncertainRow(t *testing.T) {
 
 func TestLongReaderOutlastsTheRestartOfItsReadReplica(t *testing.T) {
 	runLockTest(t, func(c *lockTest) {
-		replica := servertest.QueryValue[kv.NodeID](c.t, c.observer,
+		replica := servertest.QueryValue[clusterid.NodeID](c.t, c.observer,
 			"SELECT max(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'accounts'")
 		reader := c.openSession(7+replica%3, "BEGIN READ ONLY", selectBalance)
 		time.Sleep(time.Second)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -33,7 +33,7 @@ func runLockTest(t *testing.T, test func(c *lockTest)) {
 	})
 }
 
-func (c *lockTest) openSession(node kv.NodeID, statements ...string) *pgx.Conn {
+func (c *lockTest) openSession(node clusterid.NodeID, statements ...string) *pgx.Conn {
 	c.t.Helper()
 	connection := c.Connect(node)
 	c.expectCode(connection, "", statements...)
@@ -139,7 +139,7 @@ func TestCommitFailsAfterALockIsLostWithItsLeader(t *testing.T) {
 				}
 				holder := c.openSession(8, "BEGIN")
 				c.expectCode(holder, "", statements...)
-				c.Kill(servertest.QueryValue[kv.NodeID](c.t, c.observer,
+				c.Kill(servertest.QueryValue[clusterid.NodeID](c.t, c.observer,
 					"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = $1", table))
 				time.Sleep(5 * time.Second)
 				c.expectCode(holder, "40001", "COMMIT")
@@ -149,7 +149,7 @@ func TestCommitFailsAfterALockIsLostWithItsLeader(t *testing.T) {
 }
 
 func TestIdleHoldIsDroppedWithoutTheLocksOfItsTransaction(t *testing.T) {
-	for _, node := range []kv.NodeID{1, 7} {
+	for _, node := range []clusterid.NodeID{1, 7} {
 		runLockTest(t, func(c *lockTest) {
 			holder := c.openSession(node, "BEGIN", formatAccountLock(1), formatAccountLock(2), formatDeposit(1), formatDeposit(3))
 			blocked := c.startStatements(c.Connect(2), "UPDATE accounts SET balance = 2 * balance WHERE id = 1")
@@ -223,7 +223,7 @@ func TestAssigningACounterToItselfLocksTheRow(t *testing.T) {
 
 func TestNoWaitIgnoresTheLocksOfAnAcknowledgedGlobalCommit(t *testing.T) {
 	runLockTest(t, func(c *lockTest) {
-		connection := c.Connect(servertest.QueryValue[kv.NodeID](c.t, c.observer,
+		connection := c.Connect(servertest.QueryValue[clusterid.NodeID](c.t, c.observer,
 			"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'prices'"))
 		for range 10 {
 			c.expectCode(connection, "", "UPDATE prices SET price = price + 1", "SELECT FROM prices FOR UPDATE NOWAIT")

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -81,7 +81,7 @@ func TestLockTimeoutSpansTheAttemptsOfAForwardedStatement(t *testing.T) {
 func TestRejectionsBesideHoldsOnTheSameRowDoNotDeadlock(t *testing.T) {
 	const rejected = "UPDATE accounts SET balance = balance - 500 WHERE id = 1 AND balance <= 900 AND balance >= 500"
 	runLockTest(t, func(c *lockTest) {
-		for _, node := range []kv.NodeID{1, 7} {
+		for _, node := range []clusterid.NodeID{1, 7} {
 			first := c.openSession(node, "BEGIN", rejected, formatDeposit(1))
 			second := c.openSession(node+1, "BEGIN", formatDeposit(1), rejected)
 			result := c.startStatements(first, "COMMIT")
@@ -123,7 +123,7 @@ func TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey(t *testing.T) {
 		// The loser has locked the key in the third region, where its withdrawal will be late.
 		time.Sleep(c.RoundTrip)
 		for _, isBlocked := range []bool{true, false} {
-			for node := kv.NodeID(7); node <= 9; node++ {
+			for node := clusterid.NodeID(7); node <= 9; node++ {
 				c.Network.SetBlocked(servertest.GetHost(4), servertest.GetHost(node), isBlocked)
 			}
 			time.Sleep(800 * time.Millisecond)

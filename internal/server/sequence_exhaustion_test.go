@@ -3,14 +3,14 @@ package server_test
 import (
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
 func TestNodesShareTheReservedValuesOfAnExhaustedSequence(t *testing.T) {
 	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
 		const query = "SELECT nextval('tickets')"
-		expectValue := func(node kv.NodeID, expected int) {
+		expectValue := func(node clusterid.NodeID, expected int) {
 			t.Helper()
 			if actual := servertest.QueryValue[int](t, cluster.Connect(node), query); actual != expected {
 				t.Fatalf("node %d drew %d, expected %d", node, actual, expected)
@@ -19,7 +19,7 @@ func TestNodesShareTheReservedValuesOfAnExhaustedSequence(t *testing.T) {
 		first := cluster.Connect(1)
 		executeSingly(t, first, "CREATE SEQUENCE tickets;"+query+"; ALTER SEQUENCE tickets MAXVALUE 7")
 		for value := 2; value <= 7; value++ {
-			expectValue(kv.NodeID(1+value%3), value)
+			expectValue(clusterid.NodeID(1+value%3), value)
 		}
 		expectSQLState(t, cluster.Connect(3), "after the maximum", query, "2200H")
 

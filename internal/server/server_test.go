@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -21,7 +21,7 @@ func TestSingleNodeNeedsNoInit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.StartUninitialized(t, servertest.Options{
 			Regions: oneRegion, NodesPerRegion: 1,
-			Configure: func(_ kv.NodeID, config *server.Config) {
+			Configure: func(_ clusterid.NodeID, config *server.Config) {
 				config.SingleNode, config.JoinAddresses, config.RootPassword = true, nil, servertest.RootPassword
 			},
 		})
@@ -60,9 +60,9 @@ func TestMismatchedNodeIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion})
 		for _, isWiped := range []bool{false, true} {
-			for expected, configure := range map[string]func(kv.NodeID, *server.Config){
-				`region "mars"`:      func(_ kv.NodeID, config *server.Config) { config.Region = "mars" },
-				"--max-clock-offset": func(_ kv.NodeID, config *server.Config) { config.Clock = hlc.NewClock(time.Second) },
+			for expected, configure := range map[string]func(clusterid.NodeID, *server.Config){
+				`region "mars"`:      func(_ clusterid.NodeID, config *server.Config) { config.Region = "mars" },
+				"--max-clock-offset": func(_ clusterid.NodeID, config *server.Config) { config.Clock = hlc.NewClock(time.Second) },
 			} {
 				if cluster.Configure = configure; isWiped {
 					cluster.Wipe(3)
@@ -81,7 +81,7 @@ func TestNodeChangesItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion})
 		ledger := cluster.StartLedger()
-		cluster.Configure = func(_ kv.NodeID, config *server.Config) { config.ListenAddress = "node2:9" }
+		cluster.Configure = func(_ clusterid.NodeID, config *server.Config) { config.ListenAddress = "node2:9" }
 		cluster.Restart(2)
 		waitUntilVoterAgain(t, cluster, 2)
 		servertest.WaitUntilTrue(t, cluster.Connect(1), 0, "SELECT address = 'node2:9' FROM regionsql.nodes WHERE node_id = 2")

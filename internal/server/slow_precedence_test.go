@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -15,7 +15,7 @@ func TestCommitThatIsTooSlowToPrecedeAHoldWaitsForIt(t *testing.T) {
 		c.expectCode(c.observer, "", `CREATE TABLE stock (id int PRIMARY KEY, available int) WITH (home_region = 'eu-west');
 			CREATE TABLE reports (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 0)`, "INSERT INTO stock VALUES (1, 100)")
 		gateway := c.AddNode("eu-west")
-		for _, node := range []kv.NodeID{7, 8, 9} {
+		for _, node := range []clusterid.NodeID{7, 8, 9} {
 			c.Network.SetRoundTrip(servertest.GetHost(gateway), servertest.GetHost(node), 160*time.Millisecond)
 		}
 		reporter := c.openSession(gateway, "SET unavailable_timeout = '2s'", "INSERT INTO reports VALUES (0)")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -55,7 +55,7 @@ func TestStaleReadOfAPartitionedRegionOutlastsARestart(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				servertest.Execute(t, writer, "UPDATE prices SET v = 8")
 				time.Sleep(10 * time.Second)
-				for _, node := range []kv.NodeID{4, 5, 6} {
+				for _, node := range []clusterid.NodeID{4, 5, 6} {
 					if isClean {
 						cluster.GetServer(node).Drain(t.Context())
 						cluster.GetServer(node).RecordStop()
@@ -93,7 +93,7 @@ func TestFailedMoveOfAStaleBlockKeepsGlobalReadsLocal(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				servertest.Execute(t, writer, "UPDATE prices SET v = 8")
 				time.Sleep(10 * time.Second)
-				for _, node := range []kv.NodeID{4, 5, 6} {
+				for _, node := range []clusterid.NodeID{4, 5, 6} {
 					cluster.GetServer(node).Drain(t.Context())
 					cluster.GetServer(node).RecordStop()
 					cluster.Restart(node)

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -13,8 +13,8 @@ import (
 func TestX3StandbyOnANearlyFullDiskPausesUntilItCanMove(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		disks := map[kv.NodeID]*sizedFS{}
-		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(id kv.NodeID, config *server.Config) {
+		disks := map[clusterid.NodeID]*sizedFS{}
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(id clusterid.NodeID, config *server.Config) {
 			disks[id] = &sizedFS{FS: config.FS}
 			disks[id].freeBytes.Store(500 << 20)
 			config.FS = disks[id]
@@ -22,7 +22,7 @@ func TestX3StandbyOnANearlyFullDiskPausesUntilItCanMove(t *testing.T) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, "CREATE TABLE east (id int PRIMARY KEY)")
 		const remoteReplicas = " FROM regionsql.replicas WHERE group_id = 2 AND node_id > 1"
-		standby := kv.NodeID(servertest.QueryValue[int](t, connection, "SELECT node_id"+remoteReplicas+" AND is_standby"))
+		standby := clusterid.NodeID(servertest.QueryValue[int](t, connection, "SELECT node_id"+remoteReplicas+" AND is_standby"))
 		other := 5 - standby
 		disks[standby].freeBytes.Store(300 << 20)
 		disks[other].freeBytes.Store(300 << 20)

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/transport"
 )
@@ -85,16 +85,16 @@ func (n starvedNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 func TestGlobalLogSurvivesStarvedVoters(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		processors := map[kv.NodeID]*processor{}
-		cluster := startFiveRegions(t, *nodesPerRegion, func(id kv.NodeID, config *server.Config) {
+		processors := map[clusterid.NodeID]*processor{}
+		cluster := startFiveRegions(t, *nodesPerRegion, func(id clusterid.NodeID, config *server.Config) {
 			if processors[id] == nil {
 				processors[id] = new(processor)
 			}
 			config.Network = starvedNetwork{config.Network, processors[id]}
 		})
-		gateway := kv.NodeID(len(processors))
-		voters := cluster.GetServer(gateway).Placement().Host.GetTopology().Groups[kv.GlobalGroup].Voters
-		writers := startProbes(t, cluster, slices.Repeat([]kv.NodeID{gateway}, 8), changePrice)
+		gateway := clusterid.NodeID(len(processors))
+		voters := cluster.GetServer(gateway).Placement().Host.GetTopology().Groups[clusterid.GlobalGroup].Voters
+		writers := startProbes(t, cluster, slices.Repeat([]clusterid.NodeID{gateway}, 8), changePrice)
 		for _, voter := range voters {
 			processors[voter].setReadCost(*packetCost)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
 	"regionsql/internal/server/serverpb"
@@ -75,6 +75,6 @@ func (n *instance) serveStopRequest(request *serverpb.StopRequest) error {
 		return err
 	}
 	return n.useLayers(n.ctx, func(ctx context.Context, running *layers) error {
-		return running.placement.RecordStop(ctx, kv.NodeID(request.Node), request.Run, record)
+		return running.placement.RecordStop(ctx, clusterid.NodeID(request.Node), request.Run, record)
 	})
 }

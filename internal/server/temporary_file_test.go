@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -34,7 +34,7 @@ func TestSortSpillsUntilTheDiskReserve(t *testing.T) {
 		disk := new(sizedFS)
 		disk.freeBytes.Store(500 << 20)
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1,
-			Configure: func(_ kv.NodeID, config *server.Config) { disk.FS, config.FS = config.FS, disk }})
+			Configure: func(_ clusterid.NodeID, config *server.Config) { disk.FS, config.FS = config.FS, disk }})
 		servertest.Execute(t, cluster.Connect(1), "ALTER ROLE root SET statement_memory_limit = '1MB'")
 		connection := cluster.Connect(1)
 		if last := servertest.QueryValue[int](t, connection, query); last != 1 {

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/transport/link"
 )
@@ -31,7 +31,7 @@ func startWithRemoteTables(t *testing.T) *servertest.Cluster {
 }
 
 // setIsolated blocks or unblocks the links between node id and the nodes below it.
-func setIsolated(cluster *servertest.Cluster, id kv.NodeID, isIsolated bool) {
+func setIsolated(cluster *servertest.Cluster, id clusterid.NodeID, isIsolated bool) {
 	for _, other := range cluster.ListNodes()[:id-1] {
 		cluster.Network.SetBlocked(servertest.GetHost(id), servertest.GetHost(other), isIsolated)
 		cluster.Network.SetBlocked(servertest.GetHost(other), servertest.GetHost(id), isIsolated)

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -27,13 +27,13 @@ const finalizeQuery = "SELECT regionsql.finalize_upgrade()"
 type upgradeCluster struct {
 	*servertest.Cluster
 	t        *testing.T
-	releases map[kv.NodeID]clusterversion.Range
+	releases map[clusterid.NodeID]clusterversion.Range
 }
 
 func runUpgradeTest(t *testing.T, test func(*testing.T, *upgradeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &upgradeCluster{t: t, releases: map[kv.NodeID]clusterversion.Range{}}
-		c.Cluster = servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id kv.NodeID, config *server.Config) {
+		c := &upgradeCluster{t: t, releases: map[clusterid.NodeID]clusterversion.Range{}}
+		c.Cluster = servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id clusterid.NodeID, config *server.Config) {
 			if config.ClusterVersions = c.releases[id]; config.ClusterVersions.Latest == 0 {
 				config.ClusterVersions = oldRelease
 			}
@@ -42,7 +42,7 @@ func runUpgradeTest(t *testing.T, test func(*testing.T, *upgradeCluster)) {
 	})
 }
 
-func (c *upgradeCluster) installRelease(release clusterversion.Range, ids ...kv.NodeID) {
+func (c *upgradeCluster) installRelease(release clusterversion.Range, ids ...clusterid.NodeID) {
 	c.t.Helper()
 	for _, id := range ids {
 		c.releases[id] = release
@@ -66,7 +66,7 @@ func (c *upgradeCluster) expectVersions(expected string) {
 }
 
 // expectRefusal waits for node id to stop with an error that contains expected.
-func (c *upgradeCluster) expectRefusal(id kv.NodeID, expected string) {
+func (c *upgradeCluster) expectRefusal(id clusterid.NodeID, expected string) {
 	c.t.Helper()
 	select {
 	case <-c.GetServer(id).Done():

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/schema"
@@ -73,7 +74,7 @@ func (s *Session) analyzeTables(relations []*schema.Table) error {
 		request := codec.MarshalProtobuf(&sqlpb.AnalyzeRequest{Table: uint32(relation.OID)})
 		replies := s.engine.callPeers(ctx, peers, protocol.MethodAnalyze, request, analyzeTimeout)
 		// An unreachable node delays only the first table.
-		peers = slices.DeleteFunc(peers, func(node kv.NodeID) bool { return len(replies[node]) == 0 })
+		peers = slices.DeleteFunc(peers, func(node clusterid.NodeID) bool { return len(replies[node]) == 0 })
 	}
 	return context.Cause(ctx)
 }

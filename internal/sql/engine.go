@@ -21,11 +21,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
@@ -53,7 +55,7 @@ const MaxSessions = 1 << (sessionNumberBits - 1)
 // Config configures an Engine. Only Store is required.
 type Config struct {
 	Store   kv.Store
-	NodeID  kv.NodeID
+	NodeID  clusterid.NodeID
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// Version is the product's version, which the setting regionsql_version shows.
@@ -63,7 +65,7 @@ type Config struct {
 	// Transport carries cancellations to the sessions of other nodes.
 	Transport *transport.Transport
 	// ListPeers returns the other nodes of the cluster. It requires Transport.
-	ListPeers func() []kv.NodeID
+	ListPeers func() []clusterid.NodeID
 	// Notifications gets its Transport and ListPeers from the above.
 	Notifications notify.Config
 	// CreateTemporaryFile lets statements spill to disk.
@@ -81,7 +83,7 @@ type Config struct {
 	ClusterID string
 	Recover   RecoveryHandler
 	// ScanStored returns the newest rows of a global span that this node has, however old.
-	ScanStored func(kv.Span) ([]kv.Pair, error)
+	ScanStored func(kvkey.Span) ([]kv.Pair, error)
 	// GetGlobalFenceTime is table.Sequences.GetGlobalFenceTime.
 	GetGlobalFenceTime func() hlc.Timestamp
 	// ConfirmGlobalLog is table.Sequences.ConfirmGlobalLog.
@@ -217,7 +219,9 @@ func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 	})
 }
 
-func getSessionNode(pid int32) kv.NodeID { return kv.NodeID(uint32(pid) >> sessionNumberBits) }
+func getSessionNode(pid int32) clusterid.NodeID {
+	return clusterid.NodeID(uint32(pid) >> sessionNumberBits)
+}
 
 func (e *Engine) findFreePIDLocked() (pid int32) {
 	for pid == 0 || e.sessions[pid] != nil || e.jobPIDs[pid] {

@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -94,10 +96,10 @@ func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte
 	if index.IsPrimary() {
 		row.relation = types.NewInt(int64(relation.OID))
 	}
-	if home := kv.GetPartition(key).Home; home != kv.GlobalHome {
+	if home := kvkey.GetPartition(key).Home; home != clusterid.GlobalHome {
 		row.homeRegion = types.NewString(s.engine.config.Store.GetRegionName(home))
 	}
 	if s.getCatalog().CanReadRows(s.settings.GetUser(), relation) {
-		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kv.IndexPrefixLength:]))
+		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kvkey.IndexPrefixLength:]))
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/transport"
 )
 
-func (e *Engine) listPeers() []kv.NodeID {
+func (e *Engine) listPeers() []clusterid.NodeID {
 	if e.config.ListPeers == nil {
 		return nil
 	}
@@ -19,8 +19,8 @@ func (e *Engine) listPeers() []kv.NodeID {
 }
 
 // callPeers sends request to peers in parallel, and returns the replies that arrive within timeout.
-func (e *Engine) callPeers(ctx context.Context, peers []kv.NodeID, method transport.Method, request []byte,
-	timeout time.Duration) map[kv.NodeID][]byte {
+func (e *Engine) callPeers(ctx context.Context, peers []clusterid.NodeID, method transport.Method, request []byte,
+	timeout time.Duration) map[clusterid.NodeID][]byte {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return e.config.Transport.CallNodes(ctx, peers, transport.Control, method, request)
@@ -30,7 +30,7 @@ func (e *Engine) callPeers(ctx context.Context, peers []kv.NodeID, method transp
 const sequenceTransferTimeout = time.Second
 
 func (e *Engine) enableSequenceTransfers() {
-	e.node.Sequences.CallPeers = func(ctx context.Context, request []byte) map[kv.NodeID][]byte {
+	e.node.Sequences.CallPeers = func(ctx context.Context, request []byte) map[clusterid.NodeID][]byte {
 		return e.callPeers(ctx, e.listPeers(), protocol.MethodTransferSequenceValue, request, sequenceTransferTimeout)
 	}
 	e.config.Transport.Handle(protocol.MethodTransferSequenceValue, func(request transport.Request) {
@@ -42,7 +42,7 @@ func (e *Engine) enableSequenceTransfers() {
 }
 
 // ReserveSequencesOf starts to reserve values of the sequences that peers use. After a failure the first nextval does that.
-func (e *Engine) ReserveSequencesOf(ctx context.Context, peers []kv.NodeID) {
+func (e *Engine) ReserveSequencesOf(ctx context.Context, peers []clusterid.NodeID) {
 	var demands []table.SequenceDemand
 	for _, reply := range e.callPeers(ctx, peers, protocol.MethodListSequenceDemand, nil, sequenceTransferTimeout) {
 		if demand := new(table.SequenceDemand); codec.Decode(reply, demand) == nil {

@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -195,7 +196,7 @@ func (s *Session) createSlot(
 		if !exists && region != topology.GlobalName {
 			return nil, table.NewUnknownRegionError(region, regions)
 		}
-		slot.Feed.Homes = []kv.RegionID{home}
+		slot.Feed.Homes = []clusterid.RegionID{home}
 	}
 	ctx := s.execution.Ctx
 	hold, err := node.CreateSlot(ctx, s.describeClient(), slot, func() (hlc.Timestamp, error) {

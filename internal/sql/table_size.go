@@ -7,6 +7,8 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -65,7 +67,7 @@ func estimateDatabaseSize(c *builtin.Context, arguments []types.Value) (types.Va
 }
 
 func (s *Session) estimateSize(isIncluded func(*table.Index) bool, relations ...*schema.Table) (types.Value, error) {
-	var spans []kv.Span
+	var spans []kvkey.Span
 	for _, relation := range relations {
 		for _, index := range table.NewLayout(relation, s.execution.Regions).Indexes {
 			if isIncluded(index) {
@@ -78,7 +80,7 @@ func (s *Session) estimateSize(isIncluded func(*table.Index) bool, relations ...
 	for batch := range slices.Chunk(spans, len(s.execution.Regions)) {
 		byteCount, err := tablestats.EstimateBytes(batch, func(scans []kv.Scan) error {
 			return s.execution.Txn.Scan(s.execution.Ctx, scans, kv.ReadOptions{
-				Columns: kv.AllColumns, IsUntracked: true,
+				Columns: kvrow.AllColumns, IsUntracked: true,
 			})
 		})
 		if err != nil {

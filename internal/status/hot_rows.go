@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -32,7 +33,7 @@ type HotRow struct {
 	LockWaitMS float64 `json:"lockWaitMs"`
 }
 
-func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]host.KeyLoad {
+func sumKeyLoads(reports map[clusterid.NodeID]*nodeReport) map[string]host.KeyLoad {
 	sums := map[string]host.KeyLoad{}
 	for _, report := range reports {
 		for _, load := range report.HotKeys {
@@ -43,7 +44,7 @@ func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]host.KeyLoad {
 }
 
 // listHotRows omits the tables that user may not read, because keys are values of rows.
-func (p *Page) listHotRows(catalog *schema.Catalog, reports map[kv.NodeID]*nodeReport, user string) []HotRow {
+func (p *Page) listHotRows(catalog *schema.Catalog, reports map[clusterid.NodeID]*nodeReport, user string) []HotRow {
 	view, role, rows := p.Placement.Host.GetTopology(), catalog.FindRole(user), []HotRow{}
 	indexes := table.NewIndexDirectory(catalog, view.Regions)
 	for _, load := range sumKeyLoads(reports) {
@@ -54,8 +55,8 @@ func (p *Page) listHotRows(catalog *schema.Catalog, reports map[kv.NodeID]*nodeR
 		}
 		row := HotRow{
 			Table:                health.QualifyTableName(catalog, index.Layout.Table),
-			Home:                 view.GetRegionName(kv.GetPartition(load.Key).Home),
-			Key:                  index.FormatKeyValues(nil, load.Key[kv.IndexPrefixLength:]),
+			Home:                 view.GetRegionName(kvkey.GetPartition(load.Key).Home),
+			Key:                  index.FormatKeyValues(nil, load.Key[kvkey.IndexPrefixLength:]),
 			RequestsPerSecond:    load.RequestsPerSecond,
 			LocalWritesPerSecond: load.LocalWritesPerSecond, GlobalWritesPerSecond: load.GlobalWritesPerSecond,
 			LockWaitMS: 1000 * load.MeanWaiters / load.RequestsPerSecond,

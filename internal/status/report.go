@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
@@ -36,8 +36,8 @@ func (p *Page) serveReport(request transport.Request) {
 	request.Reply(reply)
 }
 
-func (p *Page) collectReports(ctx context.Context) map[kv.NodeID]*nodeReport {
-	host, reports := p.Placement.Host, map[kv.NodeID]*nodeReport{}
+func (p *Page) collectReports(ctx context.Context) map[clusterid.NodeID]*nodeReport {
+	host, reports := p.Placement.Host, map[clusterid.NodeID]*nodeReport{}
 	for node, reply := range host.PollNodes(ctx, host.GetTopology().ListNodes(), protocol.MethodGetStatusReport, nil) {
 		if report := new(nodeReport); json.Unmarshal(reply, report) == nil {
 			reports[node] = report

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/topology"
@@ -13,11 +13,11 @@ import (
 
 // Snapshot is the state of the cluster as one node sees it. assets/snapshot.js declares the same types.
 type Snapshot struct {
-	ServingNode      kv.NodeID       `json:"servingNode"`
-	MaxClockOffsetMS float64         `json:"maxClockOffsetMs"`
-	Regions          []Region        `json:"regions"`
-	Nodes            []Node          `json:"nodes"`
-	Problems         health.Problems `json:"problems"`
+	ServingNode      clusterid.NodeID `json:"servingNode"`
+	MaxClockOffsetMS float64          `json:"maxClockOffsetMs"`
+	Regions          []Region         `json:"regions"`
+	Nodes            []Node           `json:"nodes"`
+	Problems         health.Problems  `json:"problems"`
 	// HotRows is nil while the node cannot read the schema.
 	HotRows []HotRow `json:"hotRows"`
 	// Jobs is nil while the node cannot read them.
@@ -38,7 +38,7 @@ type Region struct {
 
 // Node is a member of the cluster.
 type Node struct {
-	ID      kv.NodeID          `json:"id"`
+	ID      clusterid.NodeID   `json:"id"`
 	Region  string             `json:"region"`
 	Zone    string             `json:"zone"`
 	Address string             `json:"address"`

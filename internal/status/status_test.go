@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/status"
@@ -39,7 +39,7 @@ func expectNear(t *testing.T, name string, actual, expected, tolerance float64) 
 
 func TestSnapshotMeasuresTheClusterAndSurvivesIsolation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(id kv.NodeID, config *server.Config) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(id clusterid.NodeID, config *server.Config) {
 			config.Clock.SetSkew(time.Duration(id) * 10 * time.Millisecond)
 		}})
 		servertest.Execute(t, cluster.Connect(1), "CREATE TABLE items (id int PRIMARY KEY)")

@@ -6,7 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionsql/internal/base/keylist"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // AscendingReader reads many rows without loading them into the page cache. Those that are not cached share
@@ -23,10 +24,10 @@ type AscendingReader struct {
 func (g *GroupStore) NewAscendingReader() *AscendingReader { return &AscendingReader{store: g} }
 
 // Get returns the row at key, or nil if it is absent. The row is valid until the next call.
-func (r *AscendingReader) Get(key []byte) (row kv.Row, err error) {
+func (r *AscendingReader) Get(key []byte) (row kvrow.Row, err error) {
 	if index := r.store.findIndex(key); index != nil {
 		var isAbsent bool
-		if r.value, isAbsent = index.appendIfCached(r.value[:0], key[kv.IndexPrefixLength:]); isAbsent {
+		if r.value, isAbsent = index.appendIfCached(r.value[:0], key[kvkey.IndexPrefixLength:]); isAbsent {
 			return nil, nil
 		} else if len(r.value) > 0 {
 			row, _ = splitValue(r.value)

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // rowsPerYield spaces the calls of GroupStore.Yield, each of which reads the clock.
@@ -41,13 +42,13 @@ func (b *Batch) encodeValue(header uint64, body []byte) []byte {
 func (b *Batch) recordError(err error) { b.err = cmp.Or(b.err, err) }
 
 // Put replaces the row at key.
-func (b *Batch) Put(key []byte, timestamp hlc.Timestamp, row kv.Row) {
+func (b *Batch) Put(key []byte, timestamp hlc.Timestamp, row kvrow.Row) {
 	b.recordError(b.batch.Set(b.encodeKey(kindRow, key), b.encodeValue(uint64(timestamp), row), nil))
 }
 
 // Add adds delta, which has no assignments, to the existing row at key without reading it. The row's
 // timestamp becomes the larger of the two.
-func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kv.Row) {
+func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kvrow.Row) {
 	b.recordError(b.batch.Merge(b.encodeKey(kindRow, key), b.encodeValue(uint64(timestamp), delta), nil))
 }
 
@@ -55,7 +56,7 @@ func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kv.Row) {
 func (b *Batch) Delete(key []byte) { b.recordError(b.batch.Delete(b.encodeKey(kindRow, key), nil)) }
 
 // DeleteSpan removes the rows of span. Unless span is a point, its pages leave the cache.
-func (b *Batch) DeleteSpan(span kv.Span) {
+func (b *Batch) DeleteSpan(span kvkey.Span) {
 	if span.IsPoint() {
 		b.Delete(span.Start)
 		return
@@ -110,7 +111,7 @@ func (b *Batch) updateCache(contents batchrepr.Reader) {
 			return
 		case key[groupPrefixLength] != kindRow:
 		case kind == pebble.InternalKeyKindRangeDelete:
-			b.store.clearCache(kv.Span{Start: key[rowPrefixLength:], End: value[rowPrefixLength:]})
+			b.store.clearCache(kvkey.Span{Start: key[rowPrefixLength:], End: value[rowPrefixLength:]})
 		default:
 			if keyPrefix := key[:min(len(key), indexedRowPrefixLength)]; !bytes.Equal(keyPrefix, prefix) {
 				index, prefix = b.store.findIndex(key[rowPrefixLength:]), keyPrefix

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/testutil"
 )
 
@@ -37,8 +38,8 @@ func BenchmarkRead(b *testing.B) {
 	runReads("uncached-absent", func(number int) error { _, _, err := store.view.Get(keys[number+1]); return err })
 	for name, reader := range map[string]Reader{"scan3": store, "uncached-scan3": store.BypassCache()} {
 		runReads(name, func(number int) error {
-			span := kv.Span{Start: keys[number], End: keys[number+6]}
-			return reader.Scan(span, false, func([]byte, kv.Row, hlc.Timestamp) bool { return true })
+			span := kvkey.Span{Start: keys[number], End: keys[number+6]}
+			return reader.Scan(span, false, func([]byte, kvrow.Row, hlc.Timestamp) bool { return true })
 		})
 	}
 	for name, isPrefetched := range map[string]bool{"cached20": false, "prefetched20": true} {
@@ -48,7 +49,7 @@ func BenchmarkRead(b *testing.B) {
 				batch[i] = append(batch[i][:0], keys[(number+i*2000)%(2*rowCount)]...)
 			}
 			if isPrefetched {
-				return store.MultiGet(batch[:], nil, func(kv.Row, hlc.Timestamp) bool { return true })
+				return store.MultiGet(batch[:], nil, func(kvrow.Row, hlc.Timestamp) bool { return true })
 			}
 			for i := 0; i < len(batch) && err == nil; i++ {
 				_, _, err = store.Get(batch[i])

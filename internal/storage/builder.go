@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionsql/internal/base/keylist"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // maxLoadBytes bounds a load of values that are too large to cache.
@@ -22,7 +22,7 @@ type pageBuilder struct {
 }
 
 // readRows builds pages for the part of gap around target. prefix precedes their keys in Pebble.
-func (b *pageBuilder) readRows(iterator *pebble.Iterator, prefix []byte, gap kv.Span, target keylist.Position) {
+func (b *pageBuilder) readRows(iterator *pebble.Iterator, prefix []byte, gap kvkey.Span, target keylist.Position) {
 	iterator.SeekLT(slices.Concat(prefix, target.Key))
 	gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3)
 	if gap.IsEmpty() || !b.addPage() {

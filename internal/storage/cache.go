@@ -8,10 +8,11 @@ import (
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
-type indexPrefix [kv.IndexPrefixLength]byte
+type indexPrefix [kvkey.IndexPrefixLength]byte
 
 // cachedIndex is the part of the page cache that holds one index of one group. Keys omit the prefix.
 //
@@ -26,7 +27,7 @@ type cachedIndex struct {
 	store        *GroupStore
 	prefix       indexPrefix
 	// loadingGaps has the disjoint spans to which running loads may add pages.
-	loadingGaps []kv.Span
+	loadingGaps []kvkey.Span
 	// isLarge is set if the index is larger on disk than the cache.
 	isLarge   atomic.Bool
 	loadCount atomic.Int64
@@ -58,7 +59,7 @@ func (c *cachedIndex) findForReadLocked(target keylist.Position) *page {
 
 // pageScan is a scan in progress. rest is the span that remains, with full keys.
 type pageScan struct {
-	rest       kv.Span
+	rest       kvkey.Span
 	reverse    bool
 	isFinished bool
 	// key and bound are buffers, for the visited key and for the end of rest that moves.
@@ -66,7 +67,7 @@ type pageScan struct {
 }
 
 // scanPage visits the rows of the next page of s, and reports whether the cache may have more.
-func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kv.Row, hlc.Timestamp) bool) bool {
+func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kvrow.Row, hlc.Timestamp) bool) bool {
 	start, end := s.rest.Start[len(c.prefix):], s.rest.End[len(c.prefix):]
 	target := keylist.Position{Key: start}
 	if s.reverse {
@@ -218,7 +219,7 @@ func (c *cachedIndex) clear() {
 }
 
 // clearSpan frees the pages that overlap span, from the last one on. Reads of other pages continue in between.
-func (c *cachedIndex) clearSpan(span kv.Span) {
+func (c *cachedIndex) clearSpan(span kvkey.Span) {
 	for isRemoved := true; isRemoved; {
 		c.mutex.Lock()
 		last := c.directory.findFloor(keylist.Position{Key: span.End, IsBefore: true})

@@ -15,13 +15,14 @@ import (
 
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/testutil"
 )
 
 // loadPages caches the rows around key.
 func loadPages(store *GroupStore, key []byte) {
-	store.getOrCreateIndex(key).load(keylist.Position{Key: key[kv.IndexPrefixLength:]})
+	store.getOrCreateIndex(key).load(keylist.Position{Key: key[kvkey.IndexPrefixLength:]})
 }
 
 func countCachedPages(engine *Engine) int { return len(engine.pool.pages) - engine.pool.countFree() }
@@ -34,7 +35,7 @@ func TestPageFillsOneMemoryPage(t *testing.T) {
 
 type modelRow struct {
 	key       []byte
-	row       kv.Row
+	row       kvrow.Row
 	timestamp hlc.Timestamp
 }
 
@@ -61,7 +62,7 @@ func applyRandomChange(random *rand.Rand, batch *Batch, model []modelRow, maxPad
 	switch choice := random.IntN(10000); {
 	case choice < 20 && first < end:
 		if choice == 0 {
-			batch.DeleteSpan(kv.Span{Start: entry.key, End: model[end].key})
+			batch.DeleteSpan(kvkey.Span{Start: entry.key, End: model[end].key})
 		}
 		for i := first; i < end; i++ {
 			if model[i] = (modelRow{key: model[i].key}); choice > 0 {
@@ -74,7 +75,7 @@ func applyRandomChange(random *rand.Rand, batch *Batch, model []modelRow, maxPad
 	case choice < 6000 && entry.row != nil:
 		delta := makeDelta(random.Int64N(400) - 200)
 		batch.Add(entry.key, timestamp, delta)
-		entry.row, entry.timestamp = kv.ApplyDelta(nil, entry.row, delta), max(timestamp, entry.timestamp)
+		entry.row, entry.timestamp = kvrow.ApplyDelta(nil, entry.row, delta), max(timestamp, entry.timestamp)
 	default:
 		entry.row, entry.timestamp = makeRow(random.Int64N(100), random.IntN(1+random.IntN(maxPaddingLength))), timestamp
 		batch.Put(entry.key, timestamp, entry.row)
@@ -87,7 +88,7 @@ func checkMultiGet(t *testing.T, store *GroupStore, expected []modelRow) {
 	for _, entry := range expected {
 		keys = append(keys, entry.key)
 	}
-	err := store.MultiGet(keys, nil, func(row kv.Row, timestamp hlc.Timestamp) bool {
+	err := store.MultiGet(keys, nil, func(row kvrow.Row, timestamp hlc.Timestamp) bool {
 		if !bytes.Equal(row, expected[0].row) || timestamp != expected[0].timestamp {
 			t.Fatalf("MultiGet returned %.20q at %d for %q, expected %.20q", row, timestamp, expected[0].key, expected[0].row)
 		}
@@ -111,8 +112,8 @@ func checkRandomReads(t *testing.T, random *rand.Rand, store *GroupStore, model 
 	if reverse {
 		slices.Reverse(expected)
 	}
-	span := kv.Span{Start: entry.key, End: model[end].key}
-	err = store.Scan(span, reverse, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+	span := kvkey.Span{Start: entry.key, End: model[end].key}
+	err = store.Scan(span, reverse, func(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bool {
 		if len(expected) == 0 || !bytes.Equal(key, expected[0].key) || !bytes.Equal(row, expected[0].row) || timestamp != expected[0].timestamp {
 			t.Fatalf("Scan(%q, %t) visited the unexpected row %.20q at key %q", span, reverse, row, key)
 		}
@@ -244,7 +245,7 @@ func TestOnlySmallIndexesAreReadAhead(t *testing.T) {
 
 func TestImportClearsPagesAboveAllKeys(t *testing.T) {
 	source, target := openEngine(t, Options{}).Group(2), openEngine(t, Options{}).Group(2)
-	key := append(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 0), 1)
+	key := append(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 0xFF}, 0, 0), 1)
 	batch := source.NewBatch()
 	batch.Put(key, 1, makeDelta(1))
 	loadPages(target, key)
@@ -280,7 +281,7 @@ func TestScansRacingWithWritesMissNoRow(t *testing.T) {
 		first, count := 2*random.IntN(keyCount/4), 1+random.IntN(keyCount/4)
 		loadPages(store, makeKey(first))
 		lowest, visitedCount := hlc.Timestamp(committedStep.Load()), 0
-		err := store.Scan(kv.Span{Start: makeKey(first), End: makeKey(first + 2*count)}, random.IntN(2) == 0, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+		err := store.Scan(kvkey.Span{Start: makeKey(first), End: makeKey(first + 2*count)}, random.IntN(2) == 0, func(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bool {
 			number, _ := row.GetInt(1)
 			if visitedCount += int(1 - number%2); timestamp < lowest || !bytes.Equal(key, makeKey(int(number))) {
 				t.Errorf("key %q has row %d of batch %d after batch %d", key, number, timestamp, lowest)

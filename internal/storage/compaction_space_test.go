@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/testutil"
 )
 
@@ -21,7 +21,7 @@ func putRandomRows(t *testing.T, store *GroupStore, first, rowCount uint64) {
 	batch, row := store.NewBatch(), make([]byte, 1<<10)
 	for number := range rowCount {
 		rand.Read(row)
-		batch.Put(binary.BigEndian.AppendUint64(make([]byte, kv.IndexPrefixLength), first+100*number), 1, row)
+		batch.Put(binary.BigEndian.AppendUint64(make([]byte, kvkey.IndexPrefixLength), first+100*number), 1, row)
 	}
 	testutil.RequireNoError(t, batch.Commit())
 }

@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 func TestDestroyFreesTheFilesDespiteAnotherGroupsSnapshot(t *testing.T) {
@@ -14,9 +15,9 @@ func TestDestroyFreesTheFilesDespiteAnotherGroupsSnapshot(t *testing.T) {
 	}
 	defer engine.Close()
 	makeKey := func(number uint64) []byte {
-		return binary.BigEndian.AppendUint64(make([]byte, kv.IndexPrefixLength), number)
+		return binary.BigEndian.AppendUint64(make([]byte, kvkey.IndexPrefixLength), number)
 	}
-	for _, id := range []kv.GroupID{2, 3} {
+	for _, id := range []clusterid.GroupID{2, 3} {
 		batch := engine.Group(id).NewBatch()
 		for number := range uint64(1000) {
 			batch.Put(makeKey(number), 1, make([]byte, 1000))
@@ -33,7 +34,7 @@ func TestDestroyFreesTheFilesDespiteAnotherGroupsSnapshot(t *testing.T) {
 	if err := engine.Group(2).Destroy(); err != nil {
 		t.Fatal(err)
 	}
-	byteCount, err := engine.Group(2).EstimateBytes(kv.Span{Start: makeKey(0), End: makeKey(1000)})
+	byteCount, err := engine.Group(2).EstimateBytes(kvkey.Span{Start: makeKey(0), End: makeKey(1000)})
 	if err != nil || byteCount != 0 {
 		t.Errorf("the destroyed group takes %d bytes with error %v, expected 0", byteCount, err)
 	}

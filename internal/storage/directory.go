@@ -2,11 +2,11 @@ package storage
 
 import (
 	"regionsql/internal/base/keylist"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // cacheableKeys contains the span of every page.
-var cacheableKeys = kv.PrefixSpan(nil)
+var cacheableKeys = kvkey.PrefixSpan(nil)
 
 // pageDirectory orders the disjoint pages of one index by their start.
 type pageDirectory struct {
@@ -38,7 +38,7 @@ func (d *pageDirectory) findCovering(target keylist.Position) *page {
 }
 
 // findGap returns the span from the end of target's floor to the start of the next page. It aliases them.
-func (d *pageDirectory) findGap(target keylist.Position) kv.Span {
+func (d *pageDirectory) findGap(target keylist.Position) kvkey.Span {
 	gap := cacheableKeys
 	if floor := d.findFloor(target); floor != nil {
 		gap.Start = floor.getEnd()

@@ -24,7 +24,7 @@ import (
 
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -75,7 +75,7 @@ type Engine struct {
 	lastSequence atomic.Uint32
 	// importBytes is the size of the files of all unfinished imports.
 	importBytes atomic.Int64
-	// ingestionTimes maps a kv.GroupID to the time.Time of its last Batch.Ingest.
+	// ingestionTimes maps a clusterid.GroupID to the time.Time of its last Batch.Ingest.
 	ingestionTimes sync.Map
 
 	failOnce sync.Once
@@ -83,7 +83,7 @@ type Engine struct {
 	failed   chan struct{}
 
 	mutex  sync.Mutex
-	groups map[kv.GroupID]*GroupStore
+	groups map[clusterid.GroupID]*GroupStore
 }
 
 // Open opens or creates the database in options.Directory.
@@ -119,7 +119,7 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 		}
 	}
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
-	e := &Engine{options: options, failed: make(chan struct{}), groups: map[kv.GroupID]*GroupStore{}}
+	e := &Engine{options: options, failed: make(chan struct{}), groups: map[clusterid.GroupID]*GroupStore{}}
 	e.monitor.FS = options.FS
 	e.CPU, e.loadSlots = background.NewCPUBucket(), semaphore.NewWeighted(maxConcurrentLoads)
 	e.pacer = pacedFS{FS: &spaceLimitedFS{FS: &e.monitor, engine: e}, computePause: e.computeTablePause, cpu: e.CPU}
@@ -232,7 +232,7 @@ func (e *Engine) hasFailed() bool {
 }
 
 // Group returns the store of one group, which is empty until a batch or an import is committed.
-func (e *Engine) Group(id kv.GroupID) *GroupStore {
+func (e *Engine) Group(id clusterid.GroupID) *GroupStore {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	group := e.groups[id]
@@ -244,13 +244,13 @@ func (e *Engine) Group(id kv.GroupID) *GroupStore {
 }
 
 // ListGroups returns the groups that have stored state, in increasing order.
-func (e *Engine) ListGroups() ([]kv.GroupID, error) {
+func (e *Engine) ListGroups() ([]clusterid.GroupID, error) {
 	iterator, err := e.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
-	var groups []kv.GroupID
-	for id := kv.GroupID(0); iterator.SeekGE(appendGroupPrefix(nil, id+1)); {
+	var groups []clusterid.GroupID
+	for id := clusterid.GroupID(0); iterator.SeekGE(appendGroupPrefix(nil, id+1)); {
 		id = decodeGroup(iterator.Key())
 		groups = append(groups, id)
 	}

@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A Pebble key is group (4 bytes) | kind (1) | key of the row, if any. Values by kind:
@@ -29,7 +31,7 @@ const (
 	formatVersion          = 1
 	groupPrefixLength      = 4
 	rowPrefixLength        = groupPrefixLength + 1
-	indexedRowPrefixLength = rowPrefixLength + kv.IndexPrefixLength
+	indexedRowPrefixLength = rowPrefixLength + kvkey.IndexPrefixLength
 	valueHeaderLength      = 8
 )
 
@@ -42,13 +44,15 @@ var ErrCorrupt = errors.New("storage: corrupt data")
 // IsCorruption reports whether err means that the data on disk is damaged.
 func IsCorruption(err error) bool { return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) }
 
-func appendGroupPrefix(buffer []byte, group kv.GroupID) []byte {
+func appendGroupPrefix(buffer []byte, group clusterid.GroupID) []byte {
 	return binary.BigEndian.AppendUint32(buffer, uint32(group))
 }
 
-func decodeGroup(storedKey []byte) kv.GroupID { return kv.GroupID(binary.BigEndian.Uint32(storedKey)) }
+func decodeGroup(storedKey []byte) clusterid.GroupID {
+	return clusterid.GroupID(binary.BigEndian.Uint32(storedKey))
+}
 
-func appendKey(buffer []byte, group kv.GroupID, kind byte, key []byte) []byte {
+func appendKey(buffer []byte, group clusterid.GroupID, kind byte, key []byte) []byte {
 	return append(append(appendGroupPrefix(buffer, group), kind), key...)
 }
 
@@ -64,7 +68,7 @@ func checkValue(value []byte) error {
 }
 
 // splitValue decodes a value that passed checkValue.
-func splitValue(value []byte) (kv.Row, hlc.Timestamp) {
+func splitValue(value []byte) (kvrow.Row, hlc.Timestamp) {
 	return value[valueHeaderLength:], hlc.Timestamp(binary.BigEndian.Uint64(value))
 }
 
@@ -73,7 +77,7 @@ func mergeValues(buffer, older, newer []byte) []byte {
 	row, rowTimestamp := splitValue(older)
 	delta, deltaTimestamp := splitValue(newer)
 	buffer = appendValue(slices.Grow(buffer[:0], len(older)+len(newer)), max(rowTimestamp, deltaTimestamp), nil)
-	return append(buffer, kv.ApplyDelta(buffer[valueHeaderLength:], row, delta)...)
+	return append(buffer, kvrow.ApplyDelta(buffer[valueHeaderLength:], row, delta)...)
 }
 
 var deltaMerger = &pebble.Merger{

@@ -11,7 +11,8 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/background"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // GroupStore is the latest state of one group. Reads may run concurrently with everything. Writers
@@ -22,7 +23,7 @@ type GroupStore struct {
 	// writeSequence increases before and after each write, so it is odd while one is in progress.
 	writeSequence atomic.Uint64
 	// indexes has each index from its first read on.
-	indexes kv.IndexMap[cachedIndex]
+	indexes kvkey.IndexMap[cachedIndex]
 	// snapshotCount counts the open snapshots. It grows only under snapshotToken, which an import holds while it commits.
 	snapshotCount atomic.Int32
 	snapshotToken chan struct{}
@@ -32,7 +33,7 @@ type GroupStore struct {
 }
 
 func (g *GroupStore) findIndex(key []byte) *cachedIndex {
-	if len(key) < kv.IndexPrefixLength {
+	if len(key) < kvkey.IndexPrefixLength {
 		return nil
 	}
 	return g.indexes.Find(key)
@@ -40,7 +41,7 @@ func (g *GroupStore) findIndex(key []byte) *cachedIndex {
 
 // getOrCreateIndex returns nil if key is too short to lie in an index.
 func (g *GroupStore) getOrCreateIndex(key []byte) *cachedIndex {
-	if index := g.findIndex(key); index != nil || len(key) < kv.IndexPrefixLength {
+	if index := g.findIndex(key); index != nil || len(key) < kvkey.IndexPrefixLength {
 		return index
 	}
 	created := &cachedIndex{store: g, prefix: indexPrefix(key), directory: newPageDirectory(g.engine.pool)}
@@ -48,16 +49,16 @@ func (g *GroupStore) getOrCreateIndex(key []byte) *cachedIndex {
 }
 
 func (g *GroupStore) listIndexes(yield func(*cachedIndex) bool) {
-	g.indexes.All(func(_ [kv.IndexPrefixLength]byte, index *cachedIndex) bool { return yield(index) })
+	g.indexes.All(func(_ [kvkey.IndexPrefixLength]byte, index *cachedIndex) bool { return yield(index) })
 }
 
 // Get implements Reader, through the page cache.
-func (g *GroupStore) Get(key []byte) (kv.Row, hlc.Timestamp, error) { return g.GetInArena(key, nil) }
+func (g *GroupStore) Get(key []byte) (kvrow.Row, hlc.Timestamp, error) { return g.GetInArena(key, nil) }
 
 // GetInArena is Get for a row that may be allocated in memory.
-func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kv.Row, hlc.Timestamp, error) {
+func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kvrow.Row, hlc.Timestamp, error) {
 	if index := g.getOrCreateIndex(key); index != nil {
-		if value, isCached := index.get(key[kv.IndexPrefixLength:], memory); isCached {
+		if value, isCached := index.get(key[kvkey.IndexPrefixLength:], memory); isCached {
 			return decodeRow(value, nil)
 		}
 	}
@@ -67,7 +68,7 @@ func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kv.Row, 
 var pageScanPool = sync.Pool{New: func() any { return new(pageScan) }}
 
 // Scan implements Reader. It reads cached pages, and Pebble from the first one that is missing.
-func (g *GroupStore) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row, hlc.Timestamp) bool) error {
+func (g *GroupStore) Scan(span kvkey.Span, reverse bool, visit func([]byte, kvrow.Row, hlc.Timestamp) bool) error {
 	index := g.getOrCreateIndex(span.Start)
 	if index == nil || !bytes.HasPrefix(span.End, index.prefix[:]) || span.IsEmpty() {
 		return g.view.Scan(span, reverse, visit)
@@ -87,16 +88,16 @@ func (g *GroupStore) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row,
 func (g *GroupStore) BypassCache() Reader { return &g.view }
 
 // allIndexes, unlike AllKeys, also overlaps the indexes that belong to no region, such as staged chunks.
-var allIndexes = kv.Span{Start: []byte{}, End: bytes.Repeat([]byte{0xFF}, kv.IndexPrefixLength+1)}
+var allIndexes = kvkey.Span{Start: []byte{}, End: bytes.Repeat([]byte{0xFF}, kvkey.IndexPrefixLength+1)}
 
 // clearCache frees the pages that overlap span.
-func (g *GroupStore) clearCache(span kv.Span) {
+func (g *GroupStore) clearCache(span kvkey.Span) {
 	for index := range g.listIndexes {
-		switch before, inside, after := kv.PrefixSpan(index.prefix[:]).Cut(span); {
+		switch before, inside, after := kvkey.PrefixSpan(index.prefix[:]).Cut(span); {
 		case before.IsEmpty() && after.IsEmpty():
 			index.clear()
 		case !inside.IsEmpty():
-			index.clearSpan(kv.Span{Start: inside.Start[kv.IndexPrefixLength:], End: inside.End[kv.IndexPrefixLength:]})
+			index.clearSpan(kvkey.Span{Start: inside.Start[kvkey.IndexPrefixLength:], End: inside.End[kvkey.IndexPrefixLength:]})
 		}
 	}
 }
@@ -136,7 +137,7 @@ func (g *GroupStore) readDurableHeader(kind byte) (hlc.Timestamp, error) {
 }
 
 // EstimateBytes returns the approximate size on disk of the flushed rows of span, which is not a point.
-func (g *GroupStore) EstimateBytes(span kv.Span) (uint64, error) {
+func (g *GroupStore) EstimateBytes(span kvkey.Span) (uint64, error) {
 	return g.engine.db.EstimateDiskUsage(
 		appendKey(nil, g.group, kindRow, span.Start), appendKey(nil, g.group, kindRow, span.End))
 }

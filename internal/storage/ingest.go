@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // CountBytes returns the size of the batch.
@@ -93,7 +93,7 @@ func (e *Engine) findTableBoundary(startKey []byte) (_ pebble.SpanPolicy, endKey
 			e.ingestionTimes.CompareAndDelete(id, ingestedAt)
 			continue
 		}
-		group := id.(kv.GroupID)
+		group := id.(clusterid.GroupID)
 		for _, boundary := range [][]byte{
 			appendGroupPrefix(nil, group), appendKey(nil, group, kindRow, AllKeys.Start),
 			appendKey(nil, group, kindRow, AllKeys.End), appendGroupPrefix(nil, group+1),

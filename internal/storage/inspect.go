@@ -7,12 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // ReadCheckpointIndexes returns the log index of each group's checkpoint. Unlike Open it changes no data: Pebble
 // takes a damaged record for the end of its manifest, and then deletes the tables that later records name.
-func ReadCheckpointIndexes(fileSystem vfs.FS, directory string) (map[kv.GroupID]uint64, error) {
+func ReadCheckpointIndexes(fileSystem vfs.FS, directory string) (map[clusterid.GroupID]uint64, error) {
 	if _, err := fileSystem.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -23,7 +23,7 @@ func ReadCheckpointIndexes(fileSystem vfs.FS, directory string) (map[kv.GroupID]
 		return nil, err
 	}
 	groups, err := e.ListGroups()
-	indexes := map[kv.GroupID]uint64{}
+	indexes := map[clusterid.GroupID]uint64{}
 	for _, group := range groups {
 		value, closer, readErr := e.db.Get(appendKey(nil, group, kindCheckpoint, nil))
 		if readErr == nil {

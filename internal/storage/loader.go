@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionsql/internal/base/keylist"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -65,7 +65,7 @@ func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
 	defer c.releaseGap(gap)
 	engine.pool.prefaultAhead()
 	builder := c.newPageBuilder()
-	iterator, err := c.store.newRowIterator(kv.Span{
+	iterator, err := c.store.newRowIterator(kvkey.Span{
 		Start: slices.Concat(c.prefix[:], gap.Start), End: slices.Concat(c.prefix[:], gap.End),
 	})
 	if err != nil {
@@ -83,7 +83,7 @@ func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
 func (c *cachedIndex) newPageBuilder() pageBuilder {
 	pool := c.store.engine.pool
 	if c.loadCount.Add(1)%sizeEstimateInterval == 1 {
-		diskBytes, err := c.store.EstimateBytes(kv.PrefixSpan(c.prefix[:]))
+		diskBytes, err := c.store.EstimateBytes(kvkey.PrefixSpan(c.prefix[:]))
 		c.isLarge.Store(err != nil || diskBytes > uint64(len(pool.memory)))
 	}
 	if !c.isLarge.Load() && !pool.isFull() {
@@ -97,20 +97,20 @@ func (c *cachedIndex) newPageBuilder() pageBuilder {
 
 // claimGap reserves the span between the pages on either side of target, unless target is cached or
 // another load has part of that span.
-func (c *cachedIndex) claimGap(target keylist.Position) (gap kv.Span, isClaimed bool) {
+func (c *cachedIndex) claimGap(target keylist.Position) (gap kvkey.Span, isClaimed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	gap = c.directory.findGap(target)
 	if !target.IsAtOrAbove(gap.Start) || target.IsAtOrAbove(gap.End) ||
 		slices.ContainsFunc(c.loadingGaps, gap.Overlaps) {
-		return kv.Span{}, false
+		return kvkey.Span{}, false
 	}
-	gap = kv.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}
+	gap = kvkey.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}
 	c.loadingGaps = append(c.loadingGaps, gap)
 	return gap, true
 }
 
-func (c *cachedIndex) releaseGap(gap kv.Span) {
+func (c *cachedIndex) releaseGap(gap kvkey.Span) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.loadingGaps = slices.DeleteFunc(c.loadingGaps, gap.Overlaps)

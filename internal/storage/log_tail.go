@@ -6,17 +6,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // getLogTailKey lies in the span of group 0, so that no export has it.
-func getLogTailKey(group kv.GroupID) []byte {
+func getLogTailKey(group clusterid.GroupID) []byte {
 	return appendGroupPrefix(append(appendGroupPrefix(nil, 0), "tail"...), group)
 }
 
 // SetLogTail stores the log entries that follow the checkpoint of group, or deletes them if data is nil. The next
 // Flush makes that durable.
-func (e *Engine) SetLogTail(group kv.GroupID, data []byte) error {
+func (e *Engine) SetLogTail(group clusterid.GroupID, data []byte) error {
 	if data == nil {
 		return e.db.Delete(getLogTailKey(group), pebble.NoSync)
 	}
@@ -24,7 +24,7 @@ func (e *Engine) SetLogTail(group kv.GroupID, data []byte) error {
 }
 
 // GetLogTail returns the data of SetLogTail.
-func (e *Engine) GetLogTail(group kv.GroupID) ([]byte, error) {
+func (e *Engine) GetLogTail(group clusterid.GroupID) ([]byte, error) {
 	data, closer, err := e.db.Get(getLogTailKey(group))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil

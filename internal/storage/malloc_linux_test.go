@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"regionsql/internal/base/memory"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/testutil"
 )
 
@@ -40,7 +40,7 @@ func TestReadsOfLargeRowsLeaveNoMemoryInThreads(t *testing.T) {
 	engine, err := Open(Options{})
 	testutil.RequireNoError(t, err)
 	defer engine.Close()
-	key, batch := make([]byte, kv.IndexPrefixLength+1), engine.Group(2).NewBatch()
+	key, batch := make([]byte, kvkey.IndexPrefixLength+1), engine.Group(2).NewBatch()
 	batch.Put(key, 1, bytes.Repeat([]byte{1}, rowBytes))
 	testutil.RequireNoError(t, batch.Commit())
 	testutil.RequireNoError(t, engine.Flush())

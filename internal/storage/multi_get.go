@@ -6,7 +6,7 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // MaxMultiGetKeys bounds the keys of GroupStore.MultiGet.
@@ -21,7 +21,7 @@ type cachedValue struct {
 // MultiGet calls visit with the result of GetInArena for each of keys, of which there are 1 to MaxMultiGetKeys.
 // It stops once visit returns false.
 func (g *GroupStore) MultiGet(
-	keys [][]byte, memory *arena.Arena[byte], visit func(kv.Row, hlc.Timestamp) bool,
+	keys [][]byte, memory *arena.Arena[byte], visit func(kvrow.Row, hlc.Timestamp) bool,
 ) error {
 	var cached [MaxMultiGetKeys]cachedValue
 	if index := g.findIndex(keys[0]); index != nil {

@@ -9,7 +9,7 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/prefetch"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -140,7 +140,7 @@ func (p *page) search(key []byte) (row int, found bool) {
 }
 
 func (p *page) covers(key []byte) bool {
-	return kv.Span{Start: p.getStart(), End: p.getEnd()}.Contains(key)
+	return kvkey.Span{Start: p.getStart(), End: p.getEnd()}.Contains(key)
 }
 
 // copyValue is cachedIndex.get for a key that p covers.

@@ -7,26 +7,28 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Reader reads the rows of one group. It is safe for concurrent use.
 type Reader interface {
 	// Get returns the row at key, which the caller owns, or nil if it is absent.
-	Get(key []byte) (kv.Row, hlc.Timestamp, error)
+	Get(key []byte) (kvrow.Row, hlc.Timestamp, error)
 	// Scan calls visit for each row of span until it returns false. The arguments of visit are
 	// valid during the call only. It must neither block nor read the store.
-	Scan(span kv.Span, reverse bool, visit func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool) error
+	Scan(span kvkey.Span, reverse bool, visit func(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bool) error
 }
 
 // AllKeys contains every key, since no region has the identifier 0xFF.
-var AllKeys = kv.Span{Start: []byte{}, End: []byte{0xFF}}
+var AllKeys = kvkey.Span{Start: []byte{}, End: []byte{0xFF}}
 
 // view reads one group from the database or from a snapshot of it, bypassing the page cache.
 type view struct {
 	engine *Engine
-	group  kv.GroupID
+	group  clusterid.GroupID
 	source pebble.Reader
 }
 
@@ -39,11 +41,11 @@ type readScratch struct {
 var readScratchPool = sync.Pool{New: func() any { return new(readScratch) }}
 
 // Get implements Reader.
-func (v *view) Get(key []byte) (kv.Row, hlc.Timestamp, error) {
+func (v *view) Get(key []byte) (kvrow.Row, hlc.Timestamp, error) {
 	return decodeRow(v.readValue(kindRow, key, pebble.IterOptions{}))
 }
 
-func decodeRow(value []byte, err error) (kv.Row, hlc.Timestamp, error) {
+func decodeRow(value []byte, err error) (kvrow.Row, hlc.Timestamp, error) {
 	if err != nil || len(value) == 0 {
 		return nil, 0, err
 	}
@@ -82,7 +84,7 @@ func getCheckedValue(iterator *pebble.Iterator) ([]byte, error) {
 }
 
 // Scan implements Reader.
-func (v *view) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row, hlc.Timestamp) bool) error {
+func (v *view) Scan(span kvkey.Span, reverse bool, visit func([]byte, kvrow.Row, hlc.Timestamp) bool) error {
 	if !span.IsPoint() && bytes.Compare(span.Start, span.End) >= 0 {
 		return nil
 	}
@@ -110,7 +112,7 @@ func (v *view) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row, hlc.T
 	return errors.Join(err, iterator.Close())
 }
 
-func (v *view) newRowIterator(span kv.Span) (*pebble.Iterator, error) {
+func (v *view) newRowIterator(span kvkey.Span) (*pebble.Iterator, error) {
 	scratch := readScratchPool.Get().(*readScratch)
 	defer readScratchPool.Put(scratch) // The iterator copies its bounds.
 	keys := appendKey(scratch.keys[:0], v.group, kindRow, span.Start)

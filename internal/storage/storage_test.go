@@ -14,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/testutil"
 )
 
@@ -31,11 +33,11 @@ const testIndexPrefix = "testindex/"
 
 func makeKey(number int) []byte { return fmt.Appendf(nil, testIndexPrefix+"%08d", number) }
 
-func makeRow(value int64, paddingLength int) kv.Row {
+func makeRow(value int64, paddingLength int) kvrow.Row {
 	return makeDelta(value).AppendBytes(2, bytes.Repeat([]byte{byte(value)}, paddingLength))
 }
 
-func makeDelta(value int64) kv.Row { return kv.NewRow(nil).AppendInt(1, value) }
+func makeDelta(value int64) kvrow.Row { return kvrow.NewRow(nil).AppendInt(1, value) }
 
 func writeRows(t testing.TB, store *GroupStore, rowCount int, index uint64) {
 	t.Helper()
@@ -48,13 +50,13 @@ func writeRows(t testing.TB, store *GroupStore, rowCount int, index uint64) {
 	testutil.RequireNoError(t, batch.Commit())
 }
 
-func formatRow(key []byte, row kv.Row, timestamp hlc.Timestamp) string {
+func formatRow(key []byte, row kvrow.Row, timestamp hlc.Timestamp) string {
 	return fmt.Sprintf("%s %d %q", key, timestamp, row)
 }
 
-func scanRows(t *testing.T, reader Reader, span kv.Span, reverse bool) (rows []string) {
+func scanRows(t *testing.T, reader Reader, span kvkey.Span, reverse bool) (rows []string) {
 	t.Helper()
-	testutil.RequireNoError(t, reader.Scan(span, reverse, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+	testutil.RequireNoError(t, reader.Scan(span, reverse, func(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bool {
 		rows = append(rows, formatRow(key, row, timestamp))
 		return true
 	}))
@@ -142,13 +144,13 @@ func TestImportRejectsMalformedChunks(t *testing.T) {
 
 func TestDestroyRemovesOnlyItsGroup(t *testing.T) {
 	engine := openEngine(t, Options{})
-	for id := range kv.GroupID(3) {
+	for id := range clusterid.GroupID(3) {
 		writeRows(t, engine.Group(id+1), 10, 1)
 	}
 	testutil.RequireNoError(t, engine.Group(2).Destroy())
 	groups, err := engine.ListGroups()
 	testutil.RequireNoError(t, err)
-	if !slices.Equal(groups, []kv.GroupID{1, 3}) {
+	if !slices.Equal(groups, []clusterid.GroupID{1, 3}) {
 		t.Fatalf("ListGroups() = %v, expected [1 3]", groups)
 	}
 }
@@ -166,7 +168,7 @@ func TestFlippedByteIsReportedAsCorruption(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20000)
 	testutil.RequireNoError(t, errors.Join(err, file.Close()))
-	err = engine.Group(1).Scan(AllKeys, false, func([]byte, kv.Row, hlc.Timestamp) bool { return true })
+	err = engine.Group(1).Scan(AllKeys, false, func([]byte, kvrow.Row, hlc.Timestamp) bool { return true })
 	if !IsCorruption(err) || !reported.Load() {
 		t.Fatalf("Scan returned %v with reported=%t, expected corruption", err, reported.Load())
 	}

@@ -3,14 +3,14 @@ package storage
 import (
 	"errors"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // TemporaryStore is the store of one group in a database of its own, which does not survive a restart.
 type TemporaryStore struct{ *GroupStore }
 
 // NewTemporaryStore returns an empty store for group. Its failure does not reach the Options.OnError of e.
-func (e *Engine) NewTemporaryStore(group kv.GroupID) (*TemporaryStore, error) {
+func (e *Engine) NewTemporaryStore(group clusterid.GroupID) (*TemporaryStore, error) {
 	engine, err := Open(Options{
 		FS: e.options.FS, Directory: e.allocateTemporaryPath(".store"),
 		Logger: e.options.Logger, MeasureDisk: e.options.MeasureDisk,

@@ -4,20 +4,21 @@ import (
 	"bytes"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 // Equal reports whether m and other are the same move.
 func (m Move) Equal(other Move) bool { return m.ID == other.ID && m.Source == other.Source }
 
 // IsMoving reports whether group is the source or the target of a move.
-func (p *Partition) IsMoving(group kv.GroupID) bool {
+func (p *Partition) IsMoving(group clusterid.GroupID) bool {
 	return slices.ContainsFunc(p.Moves, func(move Move) bool { return move.Source == group || move.Target == group })
 }
 
 // FindMove returns a move that overlaps span, which lies in one partition, or nil.
-func (t *Topology) FindMove(span kv.Span) *Move {
-	if partition := t.Partitions[kv.GetPartition(span.Start)]; partition != nil {
+func (t *Topology) FindMove(span kvkey.Span) *Move {
+	if partition := t.Partitions[kvkey.GetPartition(span.Start)]; partition != nil {
 		index := slices.IndexFunc(partition.Moves, func(move Move) bool { return move.Span.Overlaps(span) })
 		if index >= 0 {
 			return &partition.Moves[index]
@@ -27,8 +28,8 @@ func (t *Topology) FindMove(span kv.Span) *Move {
 }
 
 // AssignSpan returns a copy of the entries of one partition in which group holds span.
-func AssignSpan(entries []DirectoryEntry, span kv.Span, group kv.GroupID) (assigned []DirectoryEntry) {
-	appendPart := func(part kv.Span, group kv.GroupID) {
+func AssignSpan(entries []DirectoryEntry, span kvkey.Span, group clusterid.GroupID) (assigned []DirectoryEntry) {
+	appendPart := func(part kvkey.Span, group clusterid.GroupID) {
 		switch last := len(assigned) - 1; {
 		case part.IsEmpty():
 		case last >= 0 && assigned[last].Group == group:

@@ -2,7 +2,7 @@ package topology
 
 import (
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // taggedRecord is a record preceded by its kind.
@@ -113,7 +113,7 @@ func (m *Move) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Target)
 }
 
-func codePartitionID(c *codec.Codec, partition *kv.Partition) {
+func codePartitionID(c *codec.Codec, partition *kvkey.Partition) {
 	codec.Uint(c, &partition.Home)
 	codec.Uint(c, &partition.Class)
 }

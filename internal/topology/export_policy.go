@@ -5,7 +5,8 @@ import (
 	"math/bits"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 // The values of a region's setting export.
@@ -22,7 +23,7 @@ const (
 
 // ExportPolicy says which groups of a region send their logs to other regions, and to how many.
 type ExportPolicy struct {
-	Region  kv.RegionID
+	Region  clusterid.RegionID
 	Version uint64
 	// ExportsAll is the setting export = all, which includes the groups with read_replicas = 0.
 	ExportsAll bool
@@ -66,7 +67,7 @@ func (p ExportPolicy) FormatExportSetting() string {
 
 // GetExportPolicy returns the policy of region. An added or upgraded region starts with the default settings, and
 // enforces nothing.
-func (t *Topology) GetExportPolicy(region kv.RegionID) ExportPolicy {
+func (t *Topology) GetExportPolicy(region clusterid.RegionID) ExportPolicy {
 	if policy := t.exportPolicies[region]; policy != nil {
 		return *policy
 	}
@@ -74,7 +75,7 @@ func (t *Topology) GetExportPolicy(region kv.RegionID) ExportPolicy {
 }
 
 // EditExportPolicy returns the next version of the policy of region.
-func (t *Topology) EditExportPolicy(region kv.RegionID) *ExportPolicy {
+func (t *Topology) EditExportPolicy(region clusterid.RegionID) *ExportPolicy {
 	next := t.GetExportPolicy(region)
 	next.Version++
 	return &next
@@ -82,9 +83,9 @@ func (t *Topology) EditExportPolicy(region kv.RegionID) *ExportPolicy {
 
 // GetMaxLosses returns how many regions, region included, the global group can lose and keep its quorum, up to
 // MaxToleratedLosses. Waiting for more witnesses would stop commits during a partition that the global group tolerates.
-func (t *Topology) GetMaxLosses(region kv.RegionID) int {
+func (t *Topology) GetMaxLosses(region clusterid.RegionID) int {
 	var regionSet uint64
-	voters := t.Groups[kv.GlobalGroup].Voters
+	voters := t.Groups[clusterid.GlobalGroup].Voters
 	for _, voter := range voters {
 		regionSet |= 1 << t.Nodes[voter].Region
 	}
@@ -96,7 +97,7 @@ func (t *Topology) GetMaxLosses(region kv.RegionID) int {
 }
 
 // ValidateToleratedLosses returns an error unless an operator may set the ToleratedLosses of region to lossCount.
-func (t *Topology) ValidateToleratedLosses(region kv.RegionID, lossCount int) error {
+func (t *Topology) ValidateToleratedLosses(region clusterid.RegionID, lossCount int) error {
 	if lossCount < 0 || lossCount > MaxToleratedLosses {
 		return fmt.Errorf("the number of tolerated losses is %d, but must be 0 to %d", lossCount, MaxToleratedLosses)
 	}
@@ -108,12 +109,12 @@ func (t *Topology) ValidateToleratedLosses(region kv.RegionID, lossCount int) er
 }
 
 // GetTargetLosses returns the EnforcedLosses that placement converges to in region.
-func (t *Topology) GetTargetLosses(region kv.RegionID) int {
+func (t *Topology) GetTargetLosses(region clusterid.RegionID) int {
 	return min(t.GetExportPolicy(region).ToleratedLosses, t.GetMaxLosses(region))
 }
 
 // IsExcluded reports whether the rows of a regional partition must not leave their home region.
-func (t *Topology) IsExcluded(partition kv.Partition) bool {
+func (t *Topology) IsExcluded(partition kvkey.Partition) bool {
 	return partition.Class == 0 && !t.GetExportPolicy(partition.Home).ExportsAll
 }
 
@@ -138,5 +139,5 @@ const (
 
 // LimitsFrontier reports whether the frontier of the home region of group must not pass the group's export (X1).
 func (t *Topology) LimitsFrontier(group *Group) bool {
-	return group.ExportState == Exported && group.ID != kv.GlobalGroup && len(group.Voters) > 0 && !t.IsFenced(group.ID)
+	return group.ExportState == Exported && group.ID != clusterid.GlobalGroup && len(group.Voters) > 0 && !t.IsFenced(group.ID)
 }

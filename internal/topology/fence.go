@@ -2,8 +2,8 @@ package topology
 
 import (
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // GroupFence stops a group that has lost its quorum, so that an operator can recover its rows (S20, S21). The
@@ -12,7 +12,7 @@ import (
 // A regional group stays fenced: other groups take its ranges. The fence of the global group is not a row, since
 // nothing can commit. It is sent to each surviving node, and lifted once one of them has started a new log.
 type GroupFence struct {
-	Group   kv.GroupID
+	Group   clusterid.GroupID
 	Version uint64
 	// Time identifies one attempt of the global group's recovery. For a retired regional group, it is the time of the
 	// retirement, or an earlier one if a release before 0.4.0 stored it.
@@ -35,19 +35,19 @@ func (f *GroupFence) Code(c *codec.Codec) {
 }
 
 // IsLifted reports whether the group runs again.
-func (f GroupFence) IsLifted() bool { return f.Group == kv.GlobalGroup && f.Lineage == f.Time }
+func (f GroupFence) IsLifted() bool { return f.Group == clusterid.GlobalGroup && f.Lineage == f.Time }
 
 // IsFenced reports whether group has a fence that is not lifted.
-func (t *Topology) IsFenced(group kv.GroupID) bool {
+func (t *Topology) IsFenced(group clusterid.GroupID) bool {
 	fence := t.fences[group]
 	return fence != nil && !fence.IsLifted()
 }
 
 // GetGlobalFence returns the latest fence of the global group. Before the first one, that is lifted and has no Time.
-func (t *Topology) GetGlobalFence() GroupFence { return t.GetFence(kv.GlobalGroup) }
+func (t *Topology) GetGlobalFence() GroupFence { return t.GetFence(clusterid.GlobalGroup) }
 
 // GetFence returns the latest fence of group, or one with Version zero.
-func (t *Topology) GetFence(group kv.GroupID) GroupFence {
+func (t *Topology) GetFence(group clusterid.GroupID) GroupFence {
 	if fence := t.fences[group]; fence != nil {
 		return *fence
 	}

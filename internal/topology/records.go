@@ -8,11 +8,12 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Record is a *Node, *Group, *Partition, *Region, *GroupFence, *ExportPolicy, *RecoveryPoint or *ClusterVersion:
-// one row of kv.TopologyKeyspace.
+// one row of kvkey.TopologyKeyspace.
 //
 // Each change raises a record's version by one, and no record is ever deleted, so views from any
 // sources combine by keeping the higher version. The records that a cluster is initialized with
@@ -40,10 +41,10 @@ const (
 	kindClusterVersion
 )
 
-const recordColumn kv.ColumnID = 1
+const recordColumn kvrow.ColumnID = 1
 
 // RecordSpan contains the keys of all records.
-var RecordSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.TopologyKeyspace, 1))
+var RecordSpan = kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.TopologyKeyspace, 1))
 
 func makeKey(kind recordKind, id uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(bytes.Clone(RecordSpan.Start), byte(kind)), id)
@@ -153,12 +154,12 @@ func (p *Partition) Edit() *Partition {
 }
 
 // EncodeRow returns the row that stores record.
-func EncodeRow(record Record) kv.Row {
-	return kv.NewRow(nil).AppendBytes(recordColumn, codec.Append(nil, &taggedRecord{record}))
+func EncodeRow(record Record) kvrow.Row {
+	return kvrow.NewRow(nil).AppendBytes(recordColumn, codec.Append(nil, &taggedRecord{record}))
 }
 
 // DecodeRow is the inverse of EncodeRow.
-func DecodeRow(row kv.Row) (Record, error) {
+func DecodeRow(row kvrow.Row) (Record, error) {
 	var tagged taggedRecord
 	fields := row.Fields()
 	fields.Next()

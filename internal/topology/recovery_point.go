@@ -2,14 +2,14 @@ package topology
 
 import (
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // RecoveryPoint is the timestamp to which a fenced regional group is recovered. It never changes. The frontier of the
 // group's region is frozen from the fence until this record is committed (X5).
 type RecoveryPoint struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	// Timestamp is T: the recovery keeps the group's local commits at or below it.
 	Timestamp hlc.Timestamp
 	// DiscardedThrough bounds the timestamps at which the group can have committed, given the read leases that preceded
@@ -36,10 +36,12 @@ func (p *RecoveryPoint) Code(c *codec.Codec) {
 }
 
 // FindRecoveryPoint returns the recovery point of group, or nil.
-func (t *Topology) FindRecoveryPoint(group kv.GroupID) *RecoveryPoint { return t.recoveryPoints[group] }
+func (t *Topology) FindRecoveryPoint(group clusterid.GroupID) *RecoveryPoint {
+	return t.recoveryPoints[group]
+}
 
 // HasDiscarded reports whether a recovery in region has discarded a timestamp from first to last, both inclusive.
-func (t *Topology) HasDiscarded(region kv.RegionID, first, last hlc.Timestamp) bool {
+func (t *Topology) HasDiscarded(region clusterid.RegionID, first, last hlc.Timestamp) bool {
 	for id, point := range t.recoveryPoints {
 		group := t.Groups[id]
 		if group != nil && group.Partition.Home == region && last > point.Timestamp && first <= point.DiscardedThrough {

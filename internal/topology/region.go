@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
-// GlobalName is the name of kv.GlobalHome.
+// GlobalName is the name of clusterid.GlobalHome.
 const GlobalName = "global"
 
 // MaxRegionCount keeps a set of regions within one word. Dropped regions count: no identifier is reused.
@@ -28,7 +28,7 @@ func ValidateLocalityName(name string) error {
 // Region is the record of a region that was added or dropped after the cluster was initialized. It says where nodes
 // may run. The schema says which regions can hold rows.
 type Region struct {
-	ID        kv.RegionID
+	ID        clusterid.RegionID
 	Version   uint64
 	Name      string
 	IsDropped bool
@@ -44,9 +44,9 @@ func (r *Region) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Version)
 	codec.String(c, &r.Name)
 	codec.Bool(c, &r.IsDropped)
-	if r.ID == kv.GlobalHome {
+	if r.ID == clusterid.GlobalHome {
 		c.Fail()
-		r.ID = kv.PrimaryRegion // A malformed topology is merged before it is rejected.
+		r.ID = clusterid.PrimaryRegion // A malformed topology is merged before it is rejected.
 	}
 }
 
@@ -68,14 +68,14 @@ func (t *Topology) GetInitialRegions() []string {
 }
 
 // IsRegionDropped reports whether region has been dropped.
-func (t *Topology) IsRegionDropped(region kv.RegionID) bool {
+func (t *Topology) IsRegionDropped(region clusterid.RegionID) bool {
 	record := t.changedRegions[region]
 	return record != nil && record.IsDropped
 }
 
 // ListRegions returns the regions that are not dropped, in increasing order.
-func (t *Topology) ListRegions() (regions []kv.RegionID) {
-	for index := range kv.RegionID(len(t.Regions)) {
+func (t *Topology) ListRegions() (regions []clusterid.RegionID) {
+	for index := range clusterid.RegionID(len(t.Regions)) {
 		if !t.IsRegionDropped(index + 1) {
 			regions = append(regions, index+1)
 		}
@@ -95,17 +95,17 @@ func (t *Topology) CountRegions() int {
 }
 
 // FindRegion returns the newest region called name, which may be dropped, or 0.
-func (t *Topology) FindRegion(name string) kv.RegionID {
+func (t *Topology) FindRegion(name string) clusterid.RegionID {
 	for index, candidate := range slices.Backward(t.Regions) {
 		if candidate == name {
-			return kv.RegionID(index + 1)
+			return clusterid.RegionID(index + 1)
 		}
 	}
 	return 0
 }
 
 // EditRegion returns the next version of the record of region.
-func (t *Topology) EditRegion(region kv.RegionID) *Region {
+func (t *Topology) EditRegion(region clusterid.RegionID) *Region {
 	next := Region{ID: region, Name: t.GetRegionName(region)}
 	if record := t.changedRegions[region]; record != nil {
 		next = *record

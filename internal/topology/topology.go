@@ -8,20 +8,21 @@ import (
 	"slices"
 	"sort"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
-// Topology is an immutable view of the rows of kv.TopologyKeyspace. It may be out of date: it is
+// Topology is an immutable view of the rows of kvkey.TopologyKeyspace. It may be out of date: it is
 // a routing hint that the owner of a range checks.
 type Topology struct {
-	// Regions holds the name of kv.RegionID n at index n-1, also if it has been dropped.
+	// Regions holds the name of clusterid.RegionID n at index n-1, also if it has been dropped.
 	Regions []string
 	// VoterCount is the intended number of voters of a regional group.
 	VoterCount int
-	Nodes      map[kv.NodeID]*Node
-	Groups     map[kv.GroupID]*Group
-	Partitions map[kv.Partition]*Partition
+	Nodes      map[clusterid.NodeID]*Node
+	Groups     map[clusterid.GroupID]*Group
+	Partitions map[kvkey.Partition]*Partition
 	// Directory is the concatenation of the partitions' entries: it is sorted, and its spans are
 	// disjoint. It omits the global partitions.
 	Directory []DirectoryEntry
@@ -32,11 +33,11 @@ type Topology struct {
 	ReassignmentCount int
 	reassignments     []reassignment
 
-	changedRegions   map[kv.RegionID]*Region
+	changedRegions   map[clusterid.RegionID]*Region
 	addedRegionCount int
-	fences           map[kv.GroupID]*GroupFence
-	exportPolicies   map[kv.RegionID]*ExportPolicy
-	recoveryPoints   map[kv.GroupID]*RecoveryPoint
+	fences           map[clusterid.GroupID]*GroupFence
+	exportPolicies   map[clusterid.RegionID]*ExportPolicy
+	recoveryPoints   map[clusterid.GroupID]*RecoveryPoint
 	clusterVersion   *ClusterVersion
 }
 
@@ -55,9 +56,9 @@ const (
 
 // Node is a member of the cluster, or a former one.
 type Node struct {
-	ID      kv.NodeID
+	ID      clusterid.NodeID
 	Version uint64
-	Region  kv.RegionID
+	Region  clusterid.RegionID
 	Zone    string
 	Address string
 	State   NodeState
@@ -70,18 +71,18 @@ func (n *Node) IsLeaving() bool { return n.State == Decommissioning || n.State =
 
 // Group is the intended placement of one Raft group.
 type Group struct {
-	ID        kv.GroupID
+	ID        clusterid.GroupID
 	Version   uint64
-	Partition kv.Partition
+	Partition kvkey.Partition
 	// Voters lists the preferred leader first. It is empty once the group is retired.
-	Voters []kv.NodeID
+	Voters []clusterid.NodeID
 	// ReadReplicas is empty for the global group, which every node replicates.
-	ReadReplicas []kv.NodeID
+	ReadReplicas []clusterid.NodeID
 	// Standbys are nodes in other regions whose replicas store nothing above the export frontier (X3). One
 	// serves reads only if it is also among ReadReplicas.
-	Standbys []kv.NodeID
+	Standbys []clusterid.NodeID
 	// Witnesses are nodes in other regions that sync the committed log. A witness needs no replica.
-	Witnesses []kv.NodeID
+	Witnesses []clusterid.NodeID
 	// ExportState has no meaning for the global group.
 	ExportState ExportState
 	// InitialMembers holds the Raft identities of the first voters.
@@ -91,22 +92,22 @@ type Group struct {
 }
 
 // HasReplica reports whether node is listed as a voter, a read replica or a standby.
-func (g *Group) HasReplica(node kv.NodeID) bool {
+func (g *Group) HasReplica(node clusterid.NodeID) bool {
 	return g.ServesReads(node) || slices.Contains(g.Standbys, node)
 }
 
 // ServesReads reports whether node is listed as a voter or a read replica.
-func (g *Group) ServesReads(node kv.NodeID) bool {
+func (g *Group) ServesReads(node clusterid.NodeID) bool {
 	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node)
 }
 
 // IsExportedTo reports whether node is listed as a standby or a witness.
-func (g *Group) IsExportedTo(node kv.NodeID) bool {
+func (g *Group) IsExportedTo(node clusterid.NodeID) bool {
 	return slices.Contains(g.Standbys, node) || slices.Contains(g.Witnesses, node)
 }
 
 // HasQuorum reports whether isCounted is true for a majority of the voters. It calls isCounted for every voter.
-func (g *Group) HasQuorum(isCounted func(kv.NodeID) bool) bool {
+func (g *Group) HasQuorum(isCounted func(clusterid.NodeID) bool) bool {
 	voterCount := 0
 	for _, voter := range g.Voters {
 		if isCounted(voter) {
@@ -118,7 +119,7 @@ func (g *Group) HasQuorum(isCounted func(kv.NodeID) bool) bool {
 
 // Partition assigns the routing keys of one regional partition to groups.
 type Partition struct {
-	ID      kv.Partition
+	ID      kvkey.Partition
 	Version uint64
 	// Entries tile ID.RoutingSpan in order. Adjacent entries name different groups.
 	Entries []DirectoryEntry
@@ -131,14 +132,14 @@ type Move struct {
 	// ID is the partition version that introduced the move, so a group sees increasing identifiers. It is zero
 	// for a piece of a large move, until the piece before it has ended.
 	ID             uint64
-	Span           kv.Span
-	Source, Target kv.GroupID
+	Span           kvkey.Span
+	Source, Target clusterid.GroupID
 }
 
 // DirectoryEntry assigns a span of routing keys, which may hold many ranges, to a group.
 type DirectoryEntry struct {
-	Span  kv.Span
-	Group kv.GroupID
+	Span  kvkey.Span
+	Group clusterid.GroupID
 }
 
 // FindEntry returns the entry that contains routingKey, or nil.
@@ -160,9 +161,9 @@ func (t *Topology) findEntry(routingKey []byte, order int) *DirectoryEntry {
 	return &t.Directory[index]
 }
 
-// GetRegionName returns the name of region, or "global" for kv.GlobalHome.
-func (t *Topology) GetRegionName(region kv.RegionID) string {
-	if region == kv.GlobalHome {
+// GetRegionName returns the name of region, or "global" for clusterid.GlobalHome.
+func (t *Topology) GetRegionName(region clusterid.RegionID) string {
+	if region == clusterid.GlobalHome {
 		return GlobalName
 	}
 	return t.Regions[region-1]
@@ -175,7 +176,7 @@ func (t *Topology) ListNodes() []*Node {
 }
 
 // ListRegionNodes is ListNodes for one region.
-func (t *Topology) ListRegionNodes(region kv.RegionID) []*Node {
+func (t *Topology) ListRegionNodes(region clusterid.RegionID) []*Node {
 	return slices.DeleteFunc(t.ListNodes(), func(node *Node) bool { return node.Region != region })
 }
 

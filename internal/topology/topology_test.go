@@ -5,15 +5,16 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 func buildExample() *Topology {
-	first, second := kv.Partition{Home: 1, Class: 2}, kv.Partition{Home: 2}
+	first, second := kvkey.Partition{Home: 1, Class: 2}, kvkey.Partition{Home: 2}
 	return (&Topology{Regions: []string{"east", "west"}, VoterCount: 3}).Merge(
 		&Node{ID: 1, Version: 2, Region: 1, Zone: "a", Address: "node1:1", State: Draining},
-		&Group{ID: 2, Partition: first, Voters: []kv.NodeID{1}, ReadReplicas: []kv.NodeID{4}, InitialMembers: []uint64{9},
-			Standbys: []kv.NodeID{4}, Witnesses: []kv.NodeID{4, 5}},
+		&Group{ID: 2, Partition: first, Voters: []clusterid.NodeID{1}, ReadReplicas: []clusterid.NodeID{4}, InitialMembers: []uint64{9},
+			Standbys: []clusterid.NodeID{4}, Witnesses: []clusterid.NodeID{4, 5}},
 		&ExportPolicy{Region: 1, ExportsAll: true, ToleratedLosses: 2, EnforcedLosses: 1},
 		&Partition{ID: second, Entries: []DirectoryEntry{{second.RoutingSpan(), 3}}},
 		&Partition{ID: first, Entries: []DirectoryEntry{{first.RoutingSpan(), 2}}, Moves: []Move{{5, first.RoutingSpan(), 2, 4}}},

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
@@ -27,7 +27,7 @@ func (t *Transport) MeasurePeerQueueDelay(ctx context.Context) time.Duration {
 
 // ProbeQueueDelay calls report with how much longer than the round-trip time a probe of node took, unless that
 // fails. report must not block. It is for a sender that raises its rate until a queue forms.
-func (t *Transport) ProbeQueueDelay(node kv.NodeID, report func(time.Duration)) {
+func (t *Transport) ProbeQueueDelay(node clusterid.NodeID, report func(time.Duration)) {
 	t.latency.sendsBacklog.Store(true)
 	sentAt, roundTrip := time.Now(), t.RoundTrip(node)
 	t.Start(node, Control, methodProbe, nil, func(_ []byte, err error) {

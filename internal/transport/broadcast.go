@@ -4,16 +4,16 @@ import (
 	"context"
 	"sync"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // CallNodes sends payload to nodes in parallel, and returns the replies that arrive before ctx ends.
 func (t *Transport) CallNodes(
-	ctx context.Context, nodes []kv.NodeID, class Class, method Method, payload []byte,
-) map[kv.NodeID][]byte {
+	ctx context.Context, nodes []clusterid.NodeID, class Class, method Method, payload []byte,
+) map[clusterid.NodeID][]byte {
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	replies := map[kv.NodeID][]byte{}
+	replies := map[clusterid.NodeID][]byte{}
 	for _, node := range nodes {
 		calls.Go(func() {
 			reply, err := t.Call(ctx, node, class, method, payload)

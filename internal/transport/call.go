@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // completion receives the outcome of a call.
@@ -16,7 +16,7 @@ type completion = func(reply []byte, err error)
 
 // Request is a message or a call delivered to a handler.
 type Request struct {
-	From    kv.NodeID
+	From    clusterid.NodeID
 	Payload []byte
 
 	connection *connection // set for a call from another node
@@ -67,7 +67,7 @@ func (r Request) TryReply(payload []byte) bool {
 }
 
 // Send sends a one-way message, best effort, without blocking. Its handler must tolerate a late duplicate.
-func (t *Transport) Send(to kv.NodeID, class Class, method Method, payload []byte) {
+func (t *Transport) Send(to clusterid.NodeID, class Class, method Method, payload []byte) {
 	if t.isSelf(to) {
 		t.sendToSelf(method, payload)
 		return
@@ -89,14 +89,14 @@ func (p *peer) sendDirectMessage(class Class, method Method, payload []byte) {
 // Start begins a call without blocking. done runs exactly once, possibly before Start returns,
 // and must not block. A call to this node runs its handler on the calling goroutine.
 func (t *Transport) Start(
-	to kv.NodeID, class Class, method Method, payload []byte, done func(reply []byte, err error),
+	to clusterid.NodeID, class Class, method Method, payload []byte, done func(reply []byte, err error),
 ) {
 	t.startCall(to, class, method, payload, done)
 }
 
 // startCall returns the connection and the id under which the call is registered, if it is.
 func (t *Transport) startCall(
-	to kv.NodeID, class Class, method Method, payload []byte, done completion,
+	to clusterid.NodeID, class Class, method Method, payload []byte, done completion,
 ) (*connection, uint64) {
 	if t.isSelf(to) {
 		if err := t.dispatch(method, Request{From: to, Payload: bytes.Clone(payload), complete: done}); err != nil {
@@ -122,7 +122,7 @@ func (p *peer) startDirectCall(class Class, method Method, payload []byte, done 
 
 // Call makes a call and waits for its reply, for the peer to become unreachable, or for ctx to end.
 func (t *Transport) Call(
-	ctx context.Context, to kv.NodeID, class Class, method Method, payload []byte,
+	ctx context.Context, to clusterid.NodeID, class Class, method Method, payload []byte,
 ) ([]byte, error) {
 	w := t.waiters.Get().(*waiter)
 	c, callID := t.startCall(to, class, method, payload, w.complete)

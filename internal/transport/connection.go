@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 // over only when the socket is full or the sender has done maxInlineWrites.
 type connection struct {
 	transport   *Transport
-	remote      kv.NodeID                   // zero if anonymous
+	remote      clusterid.NodeID            // zero if anonymous
 	peer        *peer                       // nil unless this node dialed a member
 	slot        *atomic.Pointer[connection] // where peer holds this connection until it closes
 	isPaced     bool                        // the frames of its class may wait for others
@@ -60,7 +60,7 @@ type connection struct {
 	writtenCallID   uint64 // later calls were never passed to the stream
 }
 
-func (t *Transport) newConnection(remote kv.NodeID) *connection {
+func (t *Transport) newConnection(remote clusterid.NodeID) *connection {
 	c := &connection{transport: t, remote: remote, traffic: t.getTrafficCounters(remote),
 		done: make(chan struct{}), calls: make(map[uint64]completion)}
 	c.deferredFlush = c.flushDeferred

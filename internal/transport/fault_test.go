@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/memnet"
@@ -26,10 +26,10 @@ type mesh struct {
 }
 
 // runMesh runs test in virtual time with one node in each element of regions. Regions are 100 ms apart.
-func runMesh(t *testing.T, regions []kv.RegionID, test func(*testing.T, *mesh)) {
+func runMesh(t *testing.T, regions []clusterid.RegionID, test func(*testing.T, *mesh)) {
 	synctest.Test(t, func(t *testing.T) {
 		m, start := &mesh{Network: memnet.New(1), nodes: make([]*transport.Transport, 1)}, time.Now()
-		config := transport.Config{GetRegion: func(node kv.NodeID) kv.RegionID { return regions[node-1] }}
+		config := transport.Config{GetRegion: func(node clusterid.NodeID) clusterid.RegionID { return regions[node-1] }}
 		config.MeasureBusyTime = func() time.Duration {
 			if m.isBusy.Load() {
 				return time.Since(start)
@@ -37,13 +37,13 @@ func runMesh(t *testing.T, regions []kv.RegionID, test func(*testing.T, *mesh)) 
 			return 0
 		}
 		for i, region := range regions {
-			id := kv.NodeID(i + 1)
+			id := clusterid.NodeID(i + 1)
 			config.Clock = hlc.NewClock(maxOffset)
 			node := transporttest.StartWithConfig(t, m.Network, id, config)
 			node.Handle(methodEcho, echoRequest)
 			node.Handle(methodIgnore, func(transport.Request) {})
 			m.nodes = append(m.nodes, node)
-			for other := kv.NodeID(1); other < id; other++ {
+			for other := clusterid.NodeID(1); other < id; other++ {
 				roundTrip := 100 * millisecond
 				if regions[other-1] == region {
 					roundTrip = millisecond
@@ -57,7 +57,7 @@ func runMesh(t *testing.T, regions []kv.RegionID, test func(*testing.T, *mesh)) 
 	})
 }
 
-func (m *mesh) getRelay(from, to kv.NodeID) kv.NodeID {
+func (m *mesh) getRelay(from, to clusterid.NodeID) clusterid.NodeID {
 	all := m.nodes[from].GetStats()
 	return all[slices.IndexFunc(all, func(stats transport.PeerStats) bool { return stats.Node == to })].Relay
 }
@@ -73,7 +73,7 @@ func requireThroughout(t *testing.T, description string, duration time.Duration,
 }
 
 func TestFailedLinkIsRelayed(t *testing.T) {
-	for name, regions := range map[string][]kv.RegionID{"between regions": {1, 2, 3, 4}, "in a region": {1, 1, 1, 1}} {
+	for name, regions := range map[string][]clusterid.RegionID{"between regions": {1, 2, 3, 4}, "in a region": {1, 1, 1, 1}} {
 		t.Run(name, func(t *testing.T) {
 			runMesh(t, regions, func(t *testing.T, m *mesh) {
 				m.SetBlocked("node1", "node2", true)
@@ -83,7 +83,7 @@ func TestFailedLinkIsRelayed(t *testing.T) {
 				expectEcho(t, m.nodes[1], 2, []byte("forward"))
 				expectEcho(t, m.nodes[2], 1, make([]byte, 3*link.WindowBytes))
 				expectNotSent(t, m.nodes[1], 2, methodRecord)
-				senders := make(chan kv.NodeID, 1)
+				senders := make(chan clusterid.NodeID, 1)
 				m.nodes[2].Handle(methodRecord, func(request transport.Request) { senders <- request.From })
 				m.nodes[1].Send(2, transport.Log, methodRecord, nil)
 				if sender := <-senders; sender != 1 {
@@ -104,7 +104,7 @@ func TestFailedLinkIsRelayed(t *testing.T) {
 }
 
 func TestRelayedCallWithALostReplyMayHaveRun(t *testing.T) {
-	runMesh(t, []kv.RegionID{1, 2, 3}, func(t *testing.T, m *mesh) {
+	runMesh(t, []clusterid.RegionID{1, 2, 3}, func(t *testing.T, m *mesh) {
 		m.SetBlocked("node1", "node2", true)
 		time.Sleep(2 * time.Second)
 		m.SetBlocked("node2", "node3", true)
@@ -120,7 +120,7 @@ func TestRelayedCallWithALostReplyMayHaveRun(t *testing.T) {
 }
 
 func TestTrafficInsideARegionIsNotRelayedThroughAnother(t *testing.T) {
-	runMesh(t, []kv.RegionID{1, 1, 2}, func(t *testing.T, m *mesh) {
+	runMesh(t, []clusterid.RegionID{1, 1, 2}, func(t *testing.T, m *mesh) {
 		m.SetBlocked("node1", "node2", true)
 		time.Sleep(3 * time.Second)
 		expectNotSent(t, m.nodes[1], 2, methodEcho)
@@ -128,7 +128,7 @@ func TestTrafficInsideARegionIsNotRelayedThroughAnother(t *testing.T) {
 }
 
 func TestUnresponsiveConnectionIsReplaced(t *testing.T) {
-	runMesh(t, []kv.RegionID{1, 1}, func(t *testing.T, m *mesh) {
+	runMesh(t, []clusterid.RegionID{1, 1}, func(t *testing.T, m *mesh) {
 		m.BlackholeConnection("node1", 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 1200*millisecond)
 		defer cancel()
@@ -154,7 +154,7 @@ func TestUnresponsiveConnectionIsReplaced(t *testing.T) {
 }
 
 func TestSlowHandlerKeepsItsConnection(t *testing.T) {
-	runMesh(t, []kv.RegionID{1, 1}, func(t *testing.T, m *mesh) {
+	runMesh(t, []clusterid.RegionID{1, 1}, func(t *testing.T, m *mesh) {
 		echoLater := func(request transport.Request) {
 			time.Sleep(10 * time.Second)
 			echoRequest(request)
@@ -168,9 +168,9 @@ func TestSlowHandlerKeepsItsConnection(t *testing.T) {
 
 // runNeighbours runs test with three nodes of one region. degrade changes what node 1 sends.
 func runNeighbours(t *testing.T, test func(t *testing.T, m *mesh, degrade func(link.Conditions))) {
-	runMesh(t, []kv.RegionID{1, 1, 1}, func(t *testing.T, m *mesh) {
-		for id := range kv.NodeID(3) {
-			m.nodes[id+1].SetNeighbours([]kv.NodeID{(id+1)%3 + 1, (id+2)%3 + 1})
+	runMesh(t, []clusterid.RegionID{1, 1, 1}, func(t *testing.T, m *mesh) {
+		for id := range clusterid.NodeID(3) {
+			m.nodes[id+1].SetNeighbours([]clusterid.NodeID{(id+1)%3 + 1, (id+2)%3 + 1})
 		}
 		time.Sleep(10 * time.Second)
 		test(t, m, func(degraded link.Conditions) {
@@ -229,7 +229,7 @@ func TestLossIsFoundInEitherDirectionAmidJitter(t *testing.T) {
 					m.nodes[1].Start(3, transport.Foreground, methodEcho, nil, func([]byte, error) {})
 					time.Sleep(10 * millisecond)
 				}
-				if slow := m.listSlowNodes(); !slices.Equal(slow, []kv.NodeID{1}) {
+				if slow := m.listSlowNodes(); !slices.Equal(slow, []clusterid.NodeID{1}) {
 					t.Errorf("nodes %v are slow after 4.5s, expected node 1", slow)
 				}
 			})
@@ -247,15 +247,15 @@ func TestEqualLossOnAllLinksMakesNoNodeSlow(t *testing.T) {
 }
 
 func (m *mesh) updateAllPaths(update func(*link.Conditions)) {
-	for from := range kv.NodeID(len(m.nodes) - 1) {
-		for to := range kv.NodeID(len(m.nodes) - 1) {
+	for from := range clusterid.NodeID(len(m.nodes) - 1) {
+		for to := range clusterid.NodeID(len(m.nodes) - 1) {
 			m.UpdateConditions(transporttest.GetHostName(from+1), transporttest.GetHostName(to+1), update)
 		}
 	}
 }
 
-func (m *mesh) listSlowNodes() (slow []kv.NodeID) {
-	for id := kv.NodeID(1); int(id) < len(m.nodes); id++ {
+func (m *mesh) listSlowNodes() (slow []clusterid.NodeID) {
+	for id := clusterid.NodeID(1); int(id) < len(m.nodes); id++ {
 		if m.nodes[id].IsSlow(id) {
 			slow = append(slow, id)
 		}
@@ -282,9 +282,9 @@ func TestIntermittentDelayRarelyChangesSlowness(t *testing.T) {
 }
 
 func TestTheOnlyWorkingRelayIsFoundQuickly(t *testing.T) {
-	for _, working := range []kv.NodeID{3, 4, 5, 6} {
-		runMesh(t, []kv.RegionID{1, 2, 3, 3, 3, 3}, func(t *testing.T, m *mesh) {
-			for from := kv.NodeID(1); from <= 6; from++ {
+	for _, working := range []clusterid.NodeID{3, 4, 5, 6} {
+		runMesh(t, []clusterid.RegionID{1, 2, 3, 3, 3, 3}, func(t *testing.T, m *mesh) {
+			for from := clusterid.NodeID(1); from <= 6; from++ {
 				m.SetBlocked(transporttest.GetHostName(from), "node2", from != working)
 			}
 			time.Sleep(2 * time.Second)

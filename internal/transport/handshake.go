@@ -12,8 +12,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 // hello opens a connection. From is zero on an anonymous one, whose other fields are ignored.
 type hello struct {
 	Cluster   string
-	From, To  kv.NodeID
+	From, To  clusterid.NodeID
 	Class     Class
 	MaxOffset time.Duration
 	// Sequence orders the dials of one Incarnation of the sender's transport.
@@ -220,7 +220,7 @@ func (t *Transport) getVersions() clusterversion.Range {
 	return versions
 }
 
-func (t *Transport) checkPeerVersions(peer kv.NodeID, peerVersions clusterversion.Range) error {
+func (t *Transport) checkPeerVersions(peer clusterid.NodeID, peerVersions clusterversion.Range) error {
 	if versions := t.getVersions(); !versions.Overlaps(peerVersions) {
 		return fmt.Errorf("node %d accepts cluster %v, but node %d only %v", t.identity.Load().node, versions, peer, peerVersions)
 	}
@@ -228,7 +228,7 @@ func (t *Transport) checkPeerVersions(peer kv.NodeID, peerVersions clusterversio
 }
 
 type orderedInputKey struct {
-	from  kv.NodeID
+	from  clusterid.NodeID
 	class Class
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 const (
@@ -93,7 +93,7 @@ func (r *heartbeatReply) Code(c *codec.Codec) {
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
 // none, and it has passed its floor. Call it before anything takes a timestamp, so that a wrong
 // wall clock never enters the HLC.
-func (t *Transport) ValidateClock(ctx context.Context, peers []kv.NodeID) error {
+func (t *Transport) ValidateClock(ctx context.Context, peers []clusterid.NodeID) error {
 	clock := t.config.Clock
 	peers = slices.DeleteFunc(slices.Clone(peers), t.isSelf)
 	if len(peers) > 0 {

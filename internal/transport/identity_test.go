@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/memnet"
 )
@@ -15,7 +15,7 @@ func TestS21ChangeOfClusterClosesEstablishedConnections(t *testing.T) {
 		expectEcho(t, first.Transport, 2, []byte{1})
 		expectEcho(t, second.Transport, 1, []byte{1})
 		first.SetIdentity("recovered", 1)
-		for to, from := range map[kv.NodeID]testNode{2: first, 1: second} {
+		for to, from := range map[clusterid.NodeID]testNode{2: first, 1: second} {
 			if _, err := from.Call(t.Context(), to, transport.Foreground, methodEcho, nil); err == nil {
 				t.Errorf("node %d answered a node of another cluster", to)
 			}
@@ -29,7 +29,7 @@ func TestS40RequiredVersionExcludesOlderPeers(t *testing.T) {
 		expectEcho(t, second.Transport, 1, []byte{1})
 		first.RequireVersion(clusterversion.Supported.Latest + 1)
 		for range 2 { // The second calls need new handshakes.
-			for to, from := range map[kv.NodeID]testNode{2: first, 1: second} {
+			for to, from := range map[clusterid.NodeID]testNode{2: first, 1: second} {
 				if _, err := from.Call(t.Context(), to, transport.Foreground, methodEcho, nil); err == nil {
 					t.Errorf("node %d answered although node 2 lacks the required version", to)
 				}

@@ -8,7 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // A node finds out whether its own network is slow. Its latency and its loss are those of the better of its links
@@ -79,9 +79,9 @@ func (q *linkQuality) Code(c *codec.Codec) {
 }
 
 // SetNeighbours selects the nodes of this region with which this node compares its latency.
-func (t *Transport) SetNeighbours(nodes []kv.NodeID) {
+func (t *Transport) SetNeighbours(nodes []clusterid.NodeID) {
 	for i := range t.latency.neighbours {
-		var node kv.NodeID
+		var node clusterid.NodeID
 		if len(nodes) >= NeighbourCount {
 			node = nodes[i]
 		}
@@ -90,7 +90,7 @@ func (t *Transport) SetNeighbours(nodes []kv.NodeID) {
 }
 
 // IsSlow reports whether node, which may be this one, has found its network much slower than its neighbours'.
-func (t *Transport) IsSlow(node kv.NodeID) bool {
+func (t *Transport) IsSlow(node clusterid.NodeID) bool {
 	if t.isSelf(node) {
 		return t.latency.isSlow()
 	}
@@ -107,9 +107,9 @@ func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 // probeNeighbour measures the link to n until the transport closes.
 func (t *Transport) probeNeighbour(n *neighbour) {
 	var roundTrips []time.Duration
-	var measured kv.NodeID
+	var measured clusterid.NodeID
 	for ctxtime.WaitForTick(t.ctx, t.latency.getProbeInterval()) == nil {
-		node := kv.NodeID(n.node.Load())
+		node := clusterid.NodeID(n.node.Load())
 		sample := t.measureLink(node)
 		if sample.latency == 0 || node != measured {
 			roundTrips, measured = nil, node
@@ -135,7 +135,7 @@ func (m *latencyMonitor) getProbeInterval() time.Duration {
 }
 
 // measureLink probes node. It returns the zero value if node is zero or does not answer.
-func (t *Transport) measureLink(node kv.NodeID) linkQuality {
+func (t *Transport) measureLink(node clusterid.NodeID) linkQuality {
 	if node == 0 {
 		return linkQuality{}
 	}
@@ -178,7 +178,7 @@ func (t *Transport) getExcessiveLatency() (latency time.Duration, mayBeLoad bool
 	fastestRoundTrip := time.Duration(math.MaxInt64)
 	for i := range t.latency.neighbours {
 		n := &t.latency.neighbours[i]
-		node := kv.NodeID(n.node.Load())
+		node := clusterid.NodeID(n.node.Load())
 		if node == 0 || n.link.Load() == nil {
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -37,7 +37,7 @@ func (c Class) isPaced() bool { return c != Control && c != Bulk }
 // peer holds the outgoing connections to one node.
 type peer struct {
 	transport        *Transport
-	node             kv.NodeID
+	node             clusterid.NodeID
 	unreachableError error
 	connections      [classCount][maxBulkStripeCount]atomic.Pointer[connection]
 	nextStripe       atomic.Uint32
@@ -74,13 +74,13 @@ func setFlag(flag *atomic.Bool) {
 }
 
 // usePeer returns the peer of node, and keeps it under close monitoring.
-func (t *Transport) usePeer(node kv.NodeID) *peer {
+func (t *Transport) usePeer(node clusterid.NodeID) *peer {
 	p := t.getPeer(node)
 	setFlag(&p.used)
 	return p
 }
 
-func (t *Transport) getPeer(node kv.NodeID) *peer {
+func (t *Transport) getPeer(node clusterid.NodeID) *peer {
 	p := (*t.peers.Load())[node]
 	if p == nil {
 		p = t.addPeer(node)
@@ -89,7 +89,7 @@ func (t *Transport) getPeer(node kv.NodeID) *peer {
 	return p
 }
 
-func (t *Transport) addPeer(node kv.NodeID) *peer {
+func (t *Transport) addPeer(node clusterid.NodeID) *peer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peers := maps.Clone(*t.peers.Load())

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // When the link to a peer fails, a third node that still reaches both ends relays their frames. It uses
@@ -33,7 +33,7 @@ var errRelayFailed = errors.New("the relay lost its connection to the node")
 // relayedFrame carries a message or a request through a relay.
 type relayedFrame struct {
 	// node is the destination on the way to the relay, and the source after it.
-	node    kv.NodeID
+	node    clusterid.NodeID
 	class   Class
 	method  Method
 	payload []byte
@@ -132,7 +132,7 @@ func (p *peer) pickRelayCandidates() (candidates []*peer) {
 	if peerRegion == 0 {
 		return nil
 	}
-	byRegion := map[kv.RegionID][]*peer{}
+	byRegion := map[clusterid.RegionID][]*peer{}
 	for _, other := range *t.peers.Load() {
 		isWorking := !other.unreachable.Load() && other.detector.waitTime < other.getTimeout()/2
 		region := getRegion(other.node)

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"regionsql/internal/certs/certstest"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/testutil"
 	"regionsql/internal/transport"
 )
@@ -21,9 +21,9 @@ func startTCPPair(t testing.TB, clientTLS, serverTLS *tls.Config) (client *trans
 	if err != nil {
 		t.Fatal(err)
 	}
-	start := func(node kv.NodeID, config *tls.Config) *transport.Transport {
+	start := func(node clusterid.NodeID, config *tls.Config) *transport.Transport {
 		endpoint := transport.New(transport.Config{Clock: hlc.NewClock(maxOffset), TLS: config,
-			Resolve: func(kv.NodeID) string { return listener.Addr().String() }})
+			Resolve: func(clusterid.NodeID) string { return listener.Addr().String() }})
 		endpoint.SetIdentity("test", node)
 		t.Cleanup(endpoint.Close)
 		return endpoint

@@ -28,9 +28,9 @@ import (
 	"time"
 
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // Method selects a handler. The transport reserves 1 to 15, and kv/protocol numbers the others.
@@ -88,9 +88,9 @@ type Config struct {
 	// TLS is used both to dial and to accept. Nil means plain text.
 	TLS *tls.Config
 	// Resolve returns the address of a node, or "" if it is unknown. It is called for each dial.
-	Resolve func(kv.NodeID) string
+	Resolve func(clusterid.NodeID) string
 	// GetRegion returns the region of a member, or 0 for any other node. Without it nothing is relayed.
-	GetRegion func(kv.NodeID) kv.RegionID
+	GetRegion func(clusterid.NodeID) clusterid.RegionID
 	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration
 	Logger          *slog.Logger
@@ -100,7 +100,7 @@ type Config struct {
 
 type identity struct {
 	cluster string
-	node    kv.NodeID
+	node    clusterid.NodeID
 }
 
 type handler struct {
@@ -114,8 +114,8 @@ type Transport struct {
 	config          Config
 	identity        atomic.Pointer[identity]
 	handlers        [256]atomic.Pointer[handler]
-	peers           atomic.Pointer[map[kv.NodeID]*peer] // copied on write, under mutex
-	waiters         sync.Pool                           // of *waiter
+	peers           atomic.Pointer[map[clusterid.NodeID]*peer] // copied on write, under mutex
+	waiters         sync.Pool                                  // of *waiter
 	pacer           writePacer
 	loopback        loopbackQueue
 	latency         latencyMonitor
@@ -133,7 +133,7 @@ type Transport struct {
 
 	mutex         sync.Mutex
 	orderedInputs map[orderedInputKey]orderedInput
-	traffic       map[kv.NodeID]*trafficCounters
+	traffic       map[clusterid.NodeID]*trafficCounters
 }
 
 // New returns a transport without an identity, which can only make and serve anonymous calls.
@@ -145,7 +145,7 @@ func New(config Config) *Transport {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.GetRegion == nil {
-		config.GetRegion = func(kv.NodeID) kv.RegionID { return 0 }
+		config.GetRegion = func(clusterid.NodeID) clusterid.RegionID { return 0 }
 	}
 	if config.MeasureBusyTime == nil {
 		config.MeasureBusyTime = func() time.Duration { return 0 }
@@ -158,12 +158,12 @@ func New(config Config) *Transport {
 		config:        config,
 		incarnation:   rand.Uint64(),
 		orderedInputs: make(map[orderedInputKey]orderedInput),
-		traffic:       make(map[kv.NodeID]*trafficCounters),
+		traffic:       make(map[clusterid.NodeID]*trafficCounters),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.waiters.New = func() any { return newWaiter() }
 	t.identity.Store(&identity{})
-	t.peers.Store(&map[kv.NodeID]*peer{})
+	t.peers.Store(&map[clusterid.NodeID]*peer{})
 	t.Handle(methodHeartbeat, t.handleHeartbeat)
 	t.Handle(methodProbe, t.handleHeartbeat)
 	t.Handle(methodRelay, t.handleRelay)
@@ -181,7 +181,7 @@ func New(config Config) *Transport {
 func (t *Transport) GetScheduler() *eventloop.Scheduler { return t.config.Scheduler }
 
 // SetIdentity makes the transport a member of cluster. It keeps and accepts only peers of the same cluster.
-func (t *Transport) SetIdentity(cluster string, node kv.NodeID) {
+func (t *Transport) SetIdentity(cluster string, node clusterid.NodeID) {
 	t.identity.Store(&identity{cluster, node})
 	t.closeForeignConnections()
 }
@@ -250,17 +250,17 @@ func (t *Transport) spawn(task func()) bool {
 	return true
 }
 
-func (t *Transport) isSelf(node kv.NodeID) bool { return node == t.identity.Load().node }
+func (t *Transport) isSelf(node clusterid.NodeID) bool { return node == t.identity.Load().node }
 
 // IsReachable reports whether node answers, directly or through a relay. A node is presumed reachable
 // when it is first mentioned, and is monitored from then on.
-func (t *Transport) IsReachable(node kv.NodeID) bool {
+func (t *Transport) IsReachable(node clusterid.NodeID) bool {
 	return t.isSelf(node) || t.usePeer(node).isReachable()
 }
 
 // Connect begins to dial node, unless it is unreachable or a connection of class exists. It does not count
 // as a use of node, so it adds few heartbeats.
-func (t *Transport) Connect(node kv.NodeID, class Class) {
+func (t *Transport) Connect(node clusterid.NodeID, class Class) {
 	if !t.isSelf(node) && !t.getPeer(node).unreachable.Load() {
 		t.getPeer(node).getConnection(class, 0)
 	}
@@ -279,7 +279,7 @@ const (
 )
 
 // GetPath returns the path that a Foreground request to node takes now.
-func (t *Transport) GetPath(node kv.NodeID) Path {
+func (t *Transport) GetPath(node clusterid.NodeID) Path {
 	p := t.usePeer(node)
 	if p.getRoute() != nil {
 		return Relayed
@@ -293,7 +293,7 @@ func (t *Transport) GetPath(node kv.NodeID) Path {
 }
 
 // RoundTrip returns the lowest recent round-trip time to node, or 0 before the first measurement.
-func (t *Transport) RoundTrip(node kv.NodeID) time.Duration {
+func (t *Transport) RoundTrip(node clusterid.NodeID) time.Duration {
 	if t.isSelf(node) {
 		return 0
 	}
@@ -301,7 +301,7 @@ func (t *Transport) RoundTrip(node kv.NodeID) time.Duration {
 }
 
 // GetTimeSinceReply returns an upper bound on the time since node last replied to this one.
-func (t *Transport) GetTimeSinceReply(node kv.NodeID) time.Duration {
+func (t *Transport) GetTimeSinceReply(node clusterid.NodeID) time.Duration {
 	if t.isSelf(node) {
 		return 0
 	}
@@ -313,7 +313,7 @@ type trafficCounters struct {
 	loss                                 lossEstimator
 }
 
-func (t *Transport) getTrafficCounters(node kv.NodeID) *trafficCounters {
+func (t *Transport) getTrafficCounters(node clusterid.NodeID) *trafficCounters {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.traffic[node] == nil {
@@ -324,14 +324,14 @@ func (t *Transport) getTrafficCounters(node kv.NodeID) *trafficCounters {
 
 // PeerStats describes the traffic with one node since the transport was created.
 type PeerStats struct {
-	Node          kv.NodeID
+	Node          clusterid.NodeID
 	SentBytes     uint64
 	ReceivedBytes uint64
 	WriteCount    uint64
 	RoundTrip     time.Duration
 	Reachable     bool
 	// Relay is the node that carries the traffic while the direct link is down, or zero.
-	Relay kv.NodeID
+	Relay clusterid.NodeID
 	// IsSlow is what Transport.IsSlow reports.
 	IsSlow bool
 }

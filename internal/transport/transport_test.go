@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/memnet"
@@ -37,7 +37,7 @@ type testNode struct {
 	clock *hlc.Clock
 }
 
-func startNode(t *testing.T, network *memnet.Network, id kv.NodeID) testNode {
+func startNode(t *testing.T, network *memnet.Network, id clusterid.NodeID) testNode {
 	clock := hlc.NewClock(maxOffset)
 	node := testNode{transporttest.Start(t, network, id, clock), clock}
 	node.Handle(methodEcho, echoRequest)
@@ -54,14 +54,14 @@ func runWithPair(t *testing.T, roundTrip time.Duration, test func(t *testing.T, 
 	})
 }
 
-func expectEcho(t *testing.T, from *transport.Transport, to kv.NodeID, payload []byte) {
+func expectEcho(t *testing.T, from *transport.Transport, to clusterid.NodeID, payload []byte) {
 	t.Helper()
 	if reply, err := from.Call(t.Context(), to, transport.Foreground, methodEcho, payload); err != nil || !bytes.Equal(reply, payload) {
 		t.Errorf("echo of %d bytes to node %d returned %d bytes, %v", len(payload), to, len(reply), err)
 	}
 }
 
-func expectNotSent(t *testing.T, from *transport.Transport, to kv.NodeID, method transport.Method) {
+func expectNotSent(t *testing.T, from *transport.Transport, to clusterid.NodeID, method transport.Method) {
 	t.Helper()
 	if _, err := from.Call(t.Context(), to, transport.Foreground, method, nil); !errors.Is(err, transport.ErrNotSent) {
 		t.Errorf("call to node %d = %v, expected ErrNotSent", to, err)
@@ -70,7 +70,7 @@ func expectNotSent(t *testing.T, from *transport.Transport, to kv.NodeID, method
 
 func TestCallReachesPeerAndSelf(t *testing.T) {
 	runWithPair(t, 80*millisecond, func(t *testing.T, _ *memnet.Network, first, _ testNode) {
-		for _, to := range []kv.NodeID{1, 2} {
+		for _, to := range []clusterid.NodeID{1, 2} {
 			for _, size := range []int{0, 1, 40000, 3 * link.WindowBytes} {
 				expectEcho(t, first.Transport, to, bytes.Repeat([]byte{byte(size)}, size))
 			}
@@ -220,13 +220,13 @@ func TestUnusedPeerCostsFewHeartbeats(t *testing.T) {
 func TestOccasionalPeersShareHeartbeatBudget(t *testing.T) {
 	const peerCount = 60
 	runWithPair(t, millisecond, func(t *testing.T, network *memnet.Network, first, _ testNode) {
-		for node := range kv.NodeID(peerCount - 1) {
+		for node := range clusterid.NodeID(peerCount - 1) {
 			startNode(t, network, node+3)
 		}
 		callAllAndCountWrites := func() (writeCount uint64) {
 			for range 5 {
 				time.Sleep(time.Second)
-				for node := range kv.NodeID(peerCount) {
+				for node := range clusterid.NodeID(peerCount) {
 					expectEcho(t, first.Transport, node+2, nil)
 				}
 			}
@@ -304,7 +304,7 @@ func TestS2ValidateClockWaitsForAgreement(t *testing.T) {
 		first.clock.SetFloor(0)
 		start := time.Now()
 		time.AfterFunc(time.Minute, func() { first.clock.SetSkew(0) })
-		if err := first.ValidateClock(t.Context(), []kv.NodeID{1, 2}); err != nil || time.Since(start).Truncate(time.Second) != time.Minute {
+		if err := first.ValidateClock(t.Context(), []clusterid.NodeID{1, 2}); err != nil || time.Since(start).Truncate(time.Second) != time.Minute {
 			t.Errorf("ValidateClock = %v after %v, expected success once the clock was corrected", err, time.Since(start))
 		}
 	})
@@ -328,7 +328,7 @@ func TestClocksThatStepTogetherConfirmEachOther(t *testing.T) {
 func TestHandshakeRefusesMismatchedPeers(t *testing.T) {
 	for _, test := range []struct {
 		cluster   string
-		to        kv.NodeID
+		to        clusterid.NodeID
 		maxOffset time.Duration
 		expected  string
 	}{
@@ -339,7 +339,7 @@ func TestHandshakeRefusesMismatchedPeers(t *testing.T) {
 		runWithPair(t, 0, func(t *testing.T, network *memnet.Network, _, _ testNode) {
 			network.SetRoundTrip("client", "node2", millisecond)
 			client := transport.New(transport.Config{Clock: hlc.NewClock(test.maxOffset), Network: network.Host("client"),
-				Resolve: func(kv.NodeID) string { return transporttest.GetAddress(2) }})
+				Resolve: func(clusterid.NodeID) string { return transporttest.GetAddress(2) }})
 			defer client.Close()
 			client.SetIdentity(test.cluster, 9)
 			_, err := client.Call(t.Context(), test.to, transport.Control, methodEcho, nil)

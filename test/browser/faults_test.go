@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/transport"
@@ -16,7 +16,7 @@ func TestFaultsAreNeverShownAsHealthy(t *testing.T) {
 	// The nodes talk over an in-memory network, whose links can be cut, and serve the browser on loopback.
 	cluster := servertest.Start(t, servertest.Options{
 		NodesPerRegion: 1,
-		Configure: func(_ kv.NodeID, config *server.Config) {
+		Configure: func(_ clusterid.NodeID, config *server.Config) {
 			config.ClientNetwork, config.SQLAddress, config.HTTPAddress = transport.TCP{}, "127.0.0.1:0", "127.0.0.1:0"
 		},
 	})

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -21,7 +21,7 @@ func TestUnfinishedWorkOfRelease030IsCleanedUp(t *testing.T) {
 		cluster := openDirectories(t, &fixture.Reader)
 		for _, expectedCount := range []int{200 + 10 + 512 + 600, 600} {
 			time.Sleep(45 * time.Second)
-			if entryCount := cluster.CountStoredRows(1, kv.GlobalGroup+1); entryCount != expectedCount {
+			if entryCount := cluster.CountStoredRows(1, clusterid.GlobalGroup+1); entryCount != expectedCount {
 				t.Errorf("the store has %d entries, expected %d", entryCount, expectedCount)
 			}
 		}

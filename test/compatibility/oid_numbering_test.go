@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -89,7 +90,7 @@ func TestUpgradeRecordsFixedNumbering(t *testing.T) {
 }
 
 // setFormatVersion makes the directory of a stopped node look as if the release of version had opened it last.
-func setFormatVersion(t *testing.T, cluster *servertest.Cluster, id kv.NodeID, version byte) {
+func setFormatVersion(t *testing.T, cluster *servertest.Cluster, id clusterid.NodeID, version byte) {
 	disk := cluster.CopyDisk(id)
 	file, err := disk.Open("data/membership")
 	testutil.RequireNoError(t, err)
@@ -140,7 +141,7 @@ func TestNodeThatJoinsDuringAnUpgradeKeepsBuiltInOIDs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: []string{"us-east"},
-			Configure: func(id kv.NodeID, config *server.Config) {
+			Configure: func(id clusterid.NodeID, config *server.Config) {
 				if id > 3 {
 					config.JoinAddresses = config.JoinAddresses[:1]
 				}

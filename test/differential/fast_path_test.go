@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -110,7 +110,7 @@ func runVirtualSeeds(t *testing.T, defaultCount uint64, run func(*testing.T, *Ge
 	})
 }
 
-func countForwardedStatements(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) int {
+func countForwardedStatements(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) int {
 	client := http.Client{Transport: &http.Transport{DialContext: cluster.Dial, DisableKeepAlives: true}}
 	response, err := client.Get("http://" + servertest.GetHost(node) + "/metrics")
 	if err != nil {
@@ -156,7 +156,7 @@ func startBulkComparison(t *testing.T, budgetBytes int) *pathComparison {
 	const bulkNode, referenceNode, roundTrip = 1, 2, 20 * time.Millisecond
 	cluster := servertest.Start(t, servertest.Options{
 		NodesPerRegion: 2, RoundTrip: roundTrip,
-		Configure: func(id kv.NodeID, config *server.Config) {
+		Configure: func(id clusterid.NodeID, config *server.Config) {
 			if id == bulkNode {
 				config.TransactionMemoryBytes = budgetBytes
 			}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/schema"
@@ -25,7 +25,7 @@ func generateStatistics(random *rand.Rand, relation *schema.Table) *tablestats.T
 	}
 	rowCount := math.Floor(math.Pow(10, 8*random.Float64()-1))
 	generated := &tablestats.Table{RowCount: rowCount, RowBytes: 2000 * random.Float64()}
-	generated.Columns = map[kv.ColumnID]*tablestats.Column{}
+	generated.Columns = map[kvrow.ColumnID]*tablestats.Column{}
 	for _, column := range relation.Columns {
 		generated.Columns[column.ID] = &tablestats.Column{
 			NullFraction:  float64(random.IntN(3)*random.IntN(2)) / 2,

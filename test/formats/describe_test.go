@@ -16,8 +16,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"regionsql/internal/clusterversion"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // jsonFiles lists the files that import encoding/json, each with the stored documents that it encodes.
@@ -182,14 +183,14 @@ func (d *describer) describeConstants(described entries, reached map[string]refl
 
 func getPackagePath(typeName string) string { return typeName[:strings.Index(typeName, ".")] }
 
-// describeRowFormats adds the encodings of package kv that have no Code method.
+// describeRowFormats adds the encodings of keys and rows that have no Code method.
 func describeRowFormats(described entries) {
-	key := kv.AppendIndexPrefix(nil, kv.Partition{Home: 1, Class: 2}, 3, 4)
-	row := kv.NewRow(nil).AppendInt(1, -5).AppendBytes(2, []byte("a"))
-	write := &protocol.Write{Key: append(slices.Clone(key), 6, 7), Changed: kv.ColumnID(2).Set(), Value: row}
+	key := kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1, Class: 2}, 3, 4)
+	row := kvrow.NewRow(nil).AppendInt(1, -5).AppendBytes(2, []byte("a"))
+	write := &protocol.Write{Key: append(slices.Clone(key), 6, 7), Changed: kvrow.ColumnID(2).Set(), Value: row}
 	for name, data := range map[string][]byte{
-		"key": key, "routingKey": kv.AppendRoutingKey(nil, write.Key), "row": row,
-		"delta": kv.NewRow(nil).AppendAssignment(1, row).AppendAssignment(2, row).AppendAssignment(3, row).AppendInt(4, 8),
+		"key": key, "routingKey": kvkey.AppendRoutingKey(nil, write.Key), "row": row,
+		"delta": kvrow.NewRow(nil).AppendAssignment(1, row).AppendAssignment(2, row).AppendAssignment(3, row).AppendInt(4, 8),
 		"chunk": protocol.AppendToChunk(nil, key, write),
 	} {
 		described[entryKey{bytesCategory, "kv." + name, ""}] = fmt.Sprintf("%x", data)

@@ -9,14 +9,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
 // These expected failures run in virtual time, because nothing can move the monotonic clock of a running process.
 
 // driftClocks moves the wall and the monotonic clocks of nodes by amount, once in each of stepCount intervals.
-func driftClocks(cluster *servertest.Cluster, nodes []kv.NodeID, amount, interval time.Duration, stepCount int) {
+func driftClocks(cluster *servertest.Cluster, nodes []clusterid.NodeID, amount, interval time.Duration, stepCount int) {
 	for range stepCount {
 		for _, node := range nodes {
 			cluster.GetServer(node).Placement().Host.Clock.AddDrift(amount)
@@ -60,7 +60,7 @@ func TestSuspensionOfBothClocksStillGivesAStaleRead(t *testing.T) {
 		resumed := make(chan struct{})
 		go func() {
 			defer close(resumed)
-			driftClocks(cluster, []kv.NodeID{9}, -time.Millisecond, time.Millisecond, 10_000)
+			driftClocks(cluster, []clusterid.NodeID{9}, -time.Millisecond, time.Millisecond, 10_000)
 		}()
 		servertest.Execute(t, writer, "UPDATE prices SET price = 200 WHERE id = 1")
 		<-resumed

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -23,7 +23,7 @@ func TestRegionalFailoverStillGivesSlowCommitsOfOtherRows(t *testing.T) {
 		servertest.Execute(t, connection, "SELECT regionsql.move_range('reviews', 1)") // The first groups of a region share a leader.
 		time.Sleep(10 * time.Second)
 		const leaderQuery = "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = $1"
-		leader := servertest.QueryValue[kv.NodeID](t, connection, leaderQuery, "reviews")
+		leader := servertest.QueryValue[clusterid.NodeID](t, connection, leaderQuery, "reviews")
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT ("+leaderQuery+") <> $2", "stock", leader)
 		measureUpdate := func() time.Duration {
 			startTime := time.Now()

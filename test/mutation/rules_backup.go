@@ -7,7 +7,7 @@ var backupMutations = []mutation{
 	{"sql/backup", "TestArchiveHasAnIndexBuildAndARestoreThatSpanABase", "sql/backup/archive_job.go", "m.Catalog = catalog", ""},
 	{"sql/backup", "TestArchiveHasAnIndexBuildAndARestoreThatSpanABase", "sql/backup/archive_job.go", "txn, restoreKind)", `txn, "")`},
 	{"sql/backup", "TestReplacedWorkerOverwritesNoLaterChange", "sql/backup/replay.go", "workerID != r.workerID", "workerID == 0"},
-	{"sql/backup", "TestArchiveExpiresOldFilesAndHasNoSecret", "sql/backup/change_file.go", ">= kv.FirstUserKeyspace", ">= kv.TopologyKeyspace"},
+	{"sql/backup", "TestArchiveExpiresOldFilesAndHasNoSecret", "sql/backup/change_file.go", ">= kvkey.FirstUserKeyspace", ">= kvkey.TopologyKeyspace"},
 	{"sql/backup", "TestUnreachableStoreDelaysNoCommitAndItsGapIsNeverRestoredOver", "sql/backup/change_file.go", "file.after <= position && ", ""},
 	{"sql/expiry", "TestRowThatIsRenewedOrLockedAfterTheScanIsKept", "sql/dml/key_deletion.go", "i.matches(row)", "row != nil"},
 }

@@ -23,5 +23,5 @@ var readSetMutations = []mutation{
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/global.go", "m.attempts.removeGroup(named.Group)", "_ = named"},
 	{"kv/txn", "TestUpdateWithoutChangesDoesNotCommitOnAStaleRead", "kv/txn/snapshot.go", "t.snapshot.wasStale = true", ""},
 	{"kv/txn", "TestS7UpdateLockDoesNotStandInForTheRow", "kv/txn/read.go",
-		" && source.getReadColumns() == kv.AllColumns", ""},
+		" && source.getReadColumns() == kvrow.AllColumns", ""},
 }

@@ -14,7 +14,7 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "sql/dml/absence.go", "p.childCount == keyCount", "p.childCount > 0"},
 	{"server", "TestS19MovedParentIsNotNew", "kv/txn/assumption.go", " && !t.hasWrittenInOtherHome(key)", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", "first.Value != nil && ", ""},
-	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kv.AllColumns", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kvrow.AllColumns", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.locks.hasSchema", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(key, t.writes.getPosition()) != nil", ""},
 }

@@ -43,7 +43,7 @@ var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/ddl/deferred.go", "key.OID == oid && key.SharesRegion()", "key.OID == oid"},
 	{"sql/dml", "TestScripts", "sql/dml/region.go", " && !isOwnAncestor(catalog, r.table, index)", ""},
 	{"recovery", "TestChildThatLostItsParentCanBeCorrectedByItsKey", "sql/exec/home_rule.go",
-		"home != kv.GlobalHome {", "true {"},
+		"home != clusterid.GlobalHome {", "true {"},
 	{"server", "TestMoveOfAParentConflictsWithANewIndexOfItsDescendants", "sql/sqltxn/table_lock.go",
 		"reference.ForeignKey.SharesRegion()", "false"},
 }

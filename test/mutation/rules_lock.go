@@ -14,7 +14,7 @@ var lockMutations = []mutation{
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/global_txn.go", "owner.updateHeldModes()", ""},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/escrow.go", " - others.effective", ""},
 	{"kv/regional", "TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare", "kv/lock/escrow.go",
-		" || t.isSpanHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode, &scope{})", ""},
+		" || t.isSpanHeldAgainst(own.owner, kvkey.Span{Start: own.row.key}, mode, &scope{})", ""},
 	{"kv/regional", "TestS16SharedLockMissesNoCommitBelowItsRead", "kv/replica/locking_read.go",
 		"request.LockShared && request.MayPrecede", "false"},
 }

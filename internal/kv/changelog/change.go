@@ -12,7 +12,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Change is the net effect, on one key, of the commits at one timestamp.
@@ -21,7 +22,7 @@ type Change struct {
 	Key       []byte
 	// Old and New are nil for an absent row, so both are if a transaction deletes a row that it has inserted. Old is also
 	// nil if the key has the mode NewRowOnly.
-	Old, New kv.Row
+	Old, New kvrow.Row
 }
 
 // Compare orders changes by timestamp and key.
@@ -57,7 +58,7 @@ func (c *Change) Decode(data []byte) (rest []byte, err error) {
 			fields[i], rest = rest[:length:length], rest[length:]
 		}
 	}
-	if len(fields[0]) < kv.IndexPrefixLength {
+	if len(fields[0]) < kvkey.IndexPrefixLength {
 		return nil, codec.ErrMalformed
 	}
 	*c = Change{hlc.Timestamp(binary.BigEndian.Uint64(data)), fields[0], fields[1], fields[2]}

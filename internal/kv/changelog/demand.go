@@ -3,16 +3,19 @@ package changelog
 import (
 	"encoding/binary"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // FeedSpan holds one global row for each feed. Its columns from FirstOwnerColumn on belong to package feed.
-var FeedSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.FeedKeyspace, 1))
+var FeedSpan = kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.FeedKeyspace, 1))
 
 // The columns of a row of FeedSpan. One without confirmedColumn demands nothing.
 const (
-	confirmedColumn kv.ColumnID = iota + 1
+	confirmedColumn kvrow.ColumnID = iota + 1
 	homesColumn
 	includesIndexesColumn
 	FirstOwnerColumn
@@ -22,7 +25,7 @@ const (
 type HomeSet uint64
 
 // NewHomeSet returns the set of homes, or of all if homes is empty.
-func NewHomeSet(homes []kv.RegionID) (set HomeSet) {
+func NewHomeSet(homes []clusterid.RegionID) (set HomeSet) {
 	for _, home := range homes {
 		set |= 1 << home
 	}
@@ -30,7 +33,7 @@ func NewHomeSet(homes []kv.RegionID) (set HomeSet) {
 }
 
 // Contains reports whether s has home.
-func (s HomeSet) Contains(home kv.RegionID) bool { return s == 0 || s&(1<<home) != 0 }
+func (s HomeSet) Contains(home clusterid.RegionID) bool { return s == 0 || s&(1<<home) != 0 }
 
 // Demand is what feeds need of a log. The zero value needs nothing.
 type Demand struct {
@@ -41,8 +44,8 @@ type Demand struct {
 }
 
 // NewFeedRow starts the row of a feed that needs the changes of homes, and those of the global group.
-func NewFeedRow(demand Demand, homes HomeSet) kv.Row {
-	row := kv.NewRow(nil)
+func NewFeedRow(demand Demand, homes HomeSet) kvrow.Row {
+	row := kvrow.NewRow(nil)
 	if demand.Confirmed == 0 {
 		return row
 	}
@@ -54,11 +57,11 @@ func NewFeedRow(demand Demand, homes HomeSet) kv.Row {
 }
 
 // SumDemands returns what the rows of FeedSpan need of a group in home.
-func SumDemands(feeds []kv.Pair, home kv.RegionID) (sum Demand) {
+func SumDemands(feeds []kv.Pair, home clusterid.RegionID) (sum Demand) {
 	for _, pair := range feeds {
 		confirmed, isValid := pair.Row.GetInt(confirmedColumn)
 		homes, _ := pair.Row.GetInt(homesColumn)
-		if !isValid || home != kv.GlobalHome && !HomeSet(homes).Contains(home) {
+		if !isValid || home != clusterid.GlobalHome && !HomeSet(homes).Contains(home) {
 			continue
 		}
 		if sum.Confirmed == 0 || hlc.Timestamp(confirmed) < sum.Confirmed {
@@ -78,7 +81,7 @@ func NewIndexID(keyspace, index uint32) IndexID { return IndexID(keyspace)<<32 |
 
 // GetIndexID returns the IndexID of key.
 func GetIndexID(key []byte) IndexID {
-	return IndexID(binary.BigEndian.Uint64(key[kv.IndexPrefixLength-8:]))
+	return IndexID(binary.BigEndian.Uint64(key[kvkey.IndexPrefixLength-8:]))
 }
 
 // IndexSet is immutable.
@@ -87,7 +90,7 @@ type IndexSet map[IndexID]bool
 // GetMode returns the mode of key. An index that secondaryIndexes lacks counts as primary, so that set may be outdated.
 func (d Demand) GetMode(key []byte, secondaryIndexes IndexSet) Mode {
 	switch {
-	case kv.GetPartition(key).Home == internalHome, FeedSpan.Contains(key):
+	case kvkey.GetPartition(key).Home == internalHome, FeedSpan.Contains(key):
 		return Skipped
 	case !secondaryIndexes[GetIndexID(key)]:
 		return BothRows

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -22,12 +24,12 @@ import (
 //
 // A store with a state has every demanded change above RetainedAfter, through Captured or its flush timestamp,
 // whichever is later. So an idle group writes nothing.
-const internalHome kv.RegionID = 0xFF
+const internalHome clusterid.RegionID = 0xFF
 
 var (
-	blockPrefix = kv.AppendIndexPrefix(nil, kv.Partition{Home: internalHome}, 1, 0)
-	blockSpan   = kv.PrefixSpan(blockPrefix)
-	stateKey    = kv.AppendIndexPrefix(nil, kv.Partition{Home: internalHome}, 1, 1)
+	blockPrefix = kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: internalHome}, 1, 0)
+	blockSpan   = kvkey.PrefixSpan(blockPrefix)
+	stateKey    = kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: internalHome}, 1, 1)
 )
 
 const (
@@ -161,7 +163,7 @@ func (l *Log) Update(source Source, step Step) (flushLimit hlc.Timestamp, err er
 
 func (s *state) trimThrough(confirmed hlc.Timestamp, batch *storage.Batch) {
 	if s.LastChange > s.RetainedAfter {
-		batch.DeleteSpan(kv.Span{Start: blockSpan.Start, End: getBlockKey(confirmed+1, nil)})
+		batch.DeleteSpan(kvkey.Span{Start: blockSpan.Start, End: getBlockKey(confirmed+1, nil)})
 	}
 	s.RetainedAfter = max(s.RetainedAfter, confirmed)
 	if s.Captured.GetResolved() < confirmed {
@@ -233,8 +235,8 @@ func (l *Log) CountBytesAfter(timestamp hlc.Timestamp) (byteCount uint64, err er
 
 // scanBlocks visits the blocks that have a change after a position.
 func (l *Log) scanBlocks(after Position, visit func(block []byte) bool) error {
-	span := kv.Span{Start: getBlockKey(after.GetResolved()+1, after.NextKey), End: blockSpan.End}
-	return l.store.BypassCache().Scan(span, false, func(_ []byte, block kv.Row, _ hlc.Timestamp) bool { return visit(block) })
+	span := kvkey.Span{Start: getBlockKey(after.GetResolved()+1, after.NextKey), End: blockSpan.End}
+	return l.store.BypassCache().Scan(span, false, func(_ []byte, block kvrow.Row, _ hlc.Timestamp) bool { return visit(block) })
 }
 
 // ErrTrimmed reports that a log lacks the changes after a position.

@@ -4,7 +4,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 // Shard is one of Count disjoint sets of keys. The zero value has all keys.
@@ -12,7 +13,7 @@ type Shard struct{ Index, Count int }
 
 // Contains hashes only the columns of key, so a row keeps its shard when it changes its home or its table is truncated.
 func (s Shard) Contains(key []byte) bool {
-	return s.Count <= 1 || xxhash.Sum64(key[kv.IndexPrefixLength:])%uint64(s.Count) == uint64(s.Index)
+	return s.Count <= 1 || xxhash.Sum64(key[kvkey.IndexPrefixLength:])%uint64(s.Count) == uint64(s.Index)
 }
 
 // Filter selects changes by their keys. The zero value selects all.
@@ -29,12 +30,12 @@ type Filter struct {
 func (f *Filter) Matches(key []byte) bool {
 	index := GetIndexID(key)
 	return index == f.SharedIndex ||
-		f.Homes.Contains(kv.GetPartition(key).Home) && (len(f.Indexes) == 0 || f.Indexes[index]) && f.Shard.Contains(key)
+		f.Homes.Contains(kvkey.GetPartition(key).Home) && (len(f.Indexes) == 0 || f.Indexes[index]) && f.Shard.Contains(key)
 }
 
 // ReadRequest asks a replica for the result of Log.Read. It waits briefly for the log to pass After.
 type ReadRequest struct {
-	Group    kv.GroupID
+	Group    clusterid.GroupID
 	After    Position
 	Filter   Filter
 	MaxBytes int

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
 )
@@ -18,7 +18,7 @@ const waitReportLifetime = 5 * time.Second
 // Detector combines the latest report of each node. The zero value is ready, and safe for concurrent use.
 type Detector struct {
 	mutex   sync.Mutex
-	reports map[kv.NodeID]*nodeWaits
+	reports map[clusterid.NodeID]*nodeWaits
 }
 
 type nodeWaits struct {
@@ -33,13 +33,13 @@ type nodeWaits struct {
 //
 // Reports are not simultaneous, so edges that never coexisted could form a cycle. Only edges that
 // were reported both before and after one instant, the node's previous report, are combined.
-func (d *Detector) Update(node kv.NodeID, edges []lock.Edge, now time.Time) (victims protocol.TxnList) {
+func (d *Detector) Update(node clusterid.NodeID, edges []lock.Edge, now time.Time) (victims protocol.TxnList) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.reports == nil {
-		d.reports = map[kv.NodeID]*nodeWaits{}
+		d.reports = map[clusterid.NodeID]*nodeWaits{}
 	}
-	maps.DeleteFunc(d.reports, func(_ kv.NodeID, waits *nodeWaits) bool {
+	maps.DeleteFunc(d.reports, func(_ clusterid.NodeID, waits *nodeWaits) bool {
 		return now.Sub(waits.receivedAt) > waitReportLifetime
 	})
 	previous := cmp.Or(d.reports[node], new(nodeWaits))

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
 )
@@ -13,12 +13,12 @@ import (
 func TestDetectorCombinesOnlyEdgesThatCoexisted(t *testing.T) {
 	now := time.Unix(1, 0)
 	older, younger := protocol.TxnID{Start: 1}, protocol.TxnID{Start: 2}
-	edges := map[kv.NodeID][]lock.Edge{
+	edges := map[clusterid.NodeID][]lock.Edge{
 		1: {{Waiter: older, Blocker: younger}},
 		2: {{Waiter: younger, Blocker: older}},
 	}
 	var detector Detector
-	report := func(nodes ...kv.NodeID) (victims protocol.TxnList) {
+	report := func(nodes ...clusterid.NodeID) (victims protocol.TxnList) {
 		for _, node := range nodes {
 			now = now.Add(time.Millisecond)
 			victims = append(victims, detector.Update(node, edges[node], now)...)

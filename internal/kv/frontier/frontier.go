@@ -18,15 +18,15 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
 // Witness names the witness of Group on Node.
 type Witness struct {
-	Group kv.GroupID
-	Node  kv.NodeID
+	Group clusterid.GroupID
+	Node  clusterid.NodeID
 }
 
 // Report says that a witness has synced its group's log through the closed timestamp Closed.
@@ -66,7 +66,7 @@ func (p Progress) ComputeExported(view *topology.Topology, group *topology.Group
 	var exported hlc.Timestamp
 	countedRegions := uint64(1) << group.Partition.Home
 	for range regionCount {
-		var bestRegion kv.RegionID
+		var bestRegion clusterid.RegionID
 		exported = 0
 		for _, id := range group.Witnesses {
 			node, closed := view.Nodes[id], p[Witness{group.ID, id}]
@@ -82,7 +82,7 @@ func (p Progress) ComputeExported(view *topology.Topology, group *topology.Group
 // ComputeFrontier returns the frontier of region that p proves, or zero while that is frozen. view and logged must
 // reflect the global log through limit, which caps the result: a group that view lacks has no write at or below it.
 func (p Progress) ComputeFrontier(
-	view *topology.Topology, logged *State, region kv.RegionID, limit hlc.Timestamp,
+	view *topology.Topology, logged *State, region clusterid.RegionID, limit hlc.Timestamp,
 ) hlc.Timestamp {
 	frontier := limit
 	regionCount := max(view.GetExportPolicy(region).EnforcedLosses, 1)

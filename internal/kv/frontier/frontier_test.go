@@ -8,26 +8,27 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
 const (
-	home                   kv.RegionID   = 1
-	regionCount, nodeCount               = 5, 10
-	maxTimestamp           hlc.Timestamp = 30
+	home                   clusterid.RegionID = 1
+	regionCount, nodeCount                    = 5, 10
+	maxTimestamp           hlc.Timestamp      = 30
 )
 
 // drawCluster returns groups of two homes in any state, and reports from listed and unlisted witnesses of any region.
 func drawCluster(random *rand.Rand, lossCount int) (*topology.Topology, *State, Progress) {
 	records := []topology.Record{&topology.ExportPolicy{Region: home, EnforcedLosses: lossCount}}
-	for node := range kv.NodeID(nodeCount) {
-		records = append(records, &topology.Node{ID: node + 1, Region: kv.RegionID(node%regionCount + 1)})
+	for node := range clusterid.NodeID(nodeCount) {
+		records = append(records, &topology.Node{ID: node + 1, Region: clusterid.RegionID(node%regionCount + 1)})
 	}
-	logged, progress := &State{EmptyThrough: map[kv.GroupID]hlc.Timestamp{}}, Progress{}
-	for id := kv.GlobalGroup + 1; id < 6; id++ {
-		group := &topology.Group{ID: id, Partition: kv.Partition{Home: home}, Voters: []kv.NodeID{1}}
+	logged, progress := &State{EmptyThrough: map[clusterid.GroupID]hlc.Timestamp{}}, Progress{}
+	for id := clusterid.GlobalGroup + 1; id < 6; id++ {
+		group := &topology.Group{ID: id, Partition: kvkey.Partition{Home: home}, Voters: []clusterid.NodeID{1}}
 		switch random.IntN(10) {
 		case 0:
 			group.Partition.Home++
@@ -39,7 +40,7 @@ func drawCluster(random *rand.Rand, lossCount int) (*topology.Topology, *State, 
 			logged.EmptyThrough[id] = hlc.Timestamp(random.IntN(int(maxTimestamp)))
 		}
 		for range 8 {
-			node := kv.NodeID(random.IntN(nodeCount) + 1)
+			node := clusterid.NodeID(random.IntN(nodeCount) + 1)
 			progress.AddReports([]Report{{Witness{id, node}, hlc.Timestamp(random.IntN(int(maxTimestamp)))}})
 			if random.IntN(2) == 0 {
 				group.Witnesses = append(group.Witnesses, node)
@@ -98,7 +99,7 @@ func TestLagMonitorAcceptsALastingChangeButNoStall(t *testing.T) {
 }
 
 func FuzzDecodeState(f *testing.F) {
-	state := new(State).UpdateRegions(Regions{home: {2, 1}}).AddGlobalRecovery([]kv.GroupID{2}, LostPeriod{3, 4})
+	state := new(State).UpdateRegions(Regions{home: {2, 1}}).AddGlobalRecovery([]clusterid.GroupID{2}, LostPeriod{3, 4})
 	f.Add(codec.Append(nil, state))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoded State

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
@@ -26,7 +26,7 @@ func (r *Region) Code(c *codec.Codec) {
 }
 
 // Regions omits a region whose timestamps are zero.
-type Regions map[kv.RegionID]Region
+type Regions map[clusterid.RegionID]Region
 
 // Code implements codec.Message.
 func (r *Regions) Code(c *codec.Codec) { codec.Map(c, r, codec.Uint, codec.Nested) }
@@ -43,7 +43,7 @@ func (p *LostPeriod) Code(c *codec.Codec) {
 
 // WitnessList is the witnesses of a group.
 type WitnessList struct {
-	Nodes []kv.NodeID
+	Nodes []clusterid.NodeID
 	// RemovedAt is the timestamp of the last commit that removed a witness, or zero. A frontier below it may rest on
 	// the report of a node that is not among Nodes (X1).
 	RemovedAt hlc.Timestamp
@@ -62,21 +62,21 @@ type State struct {
 	// EmptyThrough has the groups that were created in state topology.AwaitingExport, until they retire. The value is
 	// the timestamp of the commit that ended that state, or hlc.MaxTimestamp before it. A group has no write or move
 	// step at or below it, and so counts as exported through it (X1).
-	EmptyThrough map[kv.GroupID]hlc.Timestamp
+	EmptyThrough map[clusterid.GroupID]hlc.Timestamp
 	// CreatedAt has the timestamp of the creation of each other group, with the same bound on its writes. It lacks the
 	// groups of earlier formats, and has no effect on the frontier.
-	CreatedAt map[kv.GroupID]hlc.Timestamp
+	CreatedAt map[clusterid.GroupID]hlc.Timestamp
 	// LostGroups lists the groups of the regions that a recovery of the global group has left out, until they retire.
 	// Their logs above the frontier may depend on lost global entries.
-	LostGroups  []kv.GroupID
+	LostGroups  []clusterid.GroupID
 	LostPeriods []LostPeriod
 	// EarlyWatermarks has the last early watermark of each group, until it retires.
 	EarlyWatermarks Watermarks
 	// Witnesses has the groups that have had witnesses, until they retire.
-	Witnesses map[kv.GroupID]WitnessList
+	Witnesses map[clusterid.GroupID]WitnessList
 	// PolicyChangedAt has the timestamp of each region's last topology.ExportPolicy. A frontier below it may rest on the
 	// reports from a single region.
-	PolicyChangedAt map[kv.RegionID]hlc.Timestamp
+	PolicyChangedAt map[clusterid.RegionID]hlc.Timestamp
 }
 
 // Code implements codec.Message.
@@ -114,7 +114,7 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 	next.CreatedAt = maps.Collect(maps.All(s.CreatedAt))
 	next.Witnesses = maps.Collect(maps.All(s.Witnesses))
 	if listed := s.Witnesses[group.ID]; !slices.Equal(listed.Nodes, group.Witnesses) {
-		if slices.ContainsFunc(listed.Nodes, func(node kv.NodeID) bool { return !slices.Contains(group.Witnesses, node) }) {
+		if slices.ContainsFunc(listed.Nodes, func(node clusterid.NodeID) bool { return !slices.Contains(group.Witnesses, node) }) {
 			listed.RemovedAt = timestamp
 		}
 		next.Witnesses[group.ID] = WitnessList{group.Witnesses, listed.RemovedAt}
@@ -126,7 +126,7 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 		delete(next.EmptyThrough, group.ID)
 		next.EarlyWatermarks = maps.Clone(s.EarlyWatermarks)
 		delete(next.EarlyWatermarks, group.ID)
-		next.LostGroups = slices.DeleteFunc(slices.Clone(s.LostGroups), func(id kv.GroupID) bool { return id == group.ID })
+		next.LostGroups = slices.DeleteFunc(slices.Clone(s.LostGroups), func(id clusterid.GroupID) bool { return id == group.ID })
 	case group.ExportState == topology.AwaitingExport:
 		next.EmptyThrough[group.ID] = hlc.MaxTimestamp
 	case s.EmptyThrough[group.ID] == hlc.MaxTimestamp:
@@ -138,7 +138,7 @@ func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *Sta
 }
 
 // UpdatePolicy returns s after a commit at timestamp has written the export policy of region.
-func (s *State) UpdatePolicy(region kv.RegionID, timestamp hlc.Timestamp) *State {
+func (s *State) UpdatePolicy(region clusterid.RegionID, timestamp hlc.Timestamp) *State {
 	next := *s
 	next.PolicyChangedAt = maps.Collect(maps.All(s.PolicyChangedAt))
 	next.PolicyChangedAt[region] = timestamp
@@ -146,7 +146,7 @@ func (s *State) UpdatePolicy(region kv.RegionID, timestamp hlc.Timestamp) *State
 }
 
 // AddGlobalRecovery returns s after a recovery of the global group. It is idempotent.
-func (s *State) AddGlobalRecovery(lostGroups []kv.GroupID, period LostPeriod) *State {
+func (s *State) AddGlobalRecovery(lostGroups []clusterid.GroupID, period LostPeriod) *State {
 	next := *s
 	next.LostGroups = slices.Concat(s.LostGroups, lostGroups)
 	slices.Sort(next.LostGroups)
@@ -169,8 +169,8 @@ func awaitsRecoveryPoint(view *topology.Topology, group *topology.Group) bool {
 
 // IsFrozenByGlobalRecovery reports whether region has an exported one of LostGroups without a recovery point. That point
 // must not exceed the higher of the region's Frontier and Required.
-func (s *State) IsFrozenByGlobalRecovery(view *topology.Topology, region kv.RegionID) bool {
-	return slices.ContainsFunc(s.LostGroups, func(id kv.GroupID) bool {
+func (s *State) IsFrozenByGlobalRecovery(view *topology.Topology, region clusterid.RegionID) bool {
+	return slices.ContainsFunc(s.LostGroups, func(id clusterid.GroupID) bool {
 		group := view.Groups[id]
 		return group != nil && group.Partition.Home == region && s.freezesFrontier(view, group)
 	})

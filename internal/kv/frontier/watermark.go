@@ -4,8 +4,8 @@ import (
 	"maps"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // A watermark waits for its region's frontier (X2), which one group without a leader stalls. The other groups would
@@ -29,7 +29,7 @@ func (w *Watermark) Code(c *codec.Codec) {
 }
 
 // Watermarks holds at most one Watermark of each group.
-type Watermarks map[kv.GroupID]Watermark
+type Watermarks map[clusterid.GroupID]Watermark
 
 // Code implements codec.Message.
 func (w *Watermarks) Code(c *codec.Codec) { codec.Map(c, w, codec.Uint, codec.Nested) }
@@ -45,7 +45,7 @@ func (w Watermarks) Merge(changed Watermarks) Watermarks {
 
 // RaiseResolved returns a copy of resolved with the entries of w that a replica may use after a flush through flushed.
 // It returns resolved itself if none of those is higher.
-func (w Watermarks) RaiseResolved(resolved map[kv.GroupID]hlc.Timestamp, flushed hlc.Timestamp) map[kv.GroupID]hlc.Timestamp {
+func (w Watermarks) RaiseResolved(resolved map[clusterid.GroupID]hlc.Timestamp, flushed hlc.Timestamp) map[clusterid.GroupID]hlc.Timestamp {
 	isCopied := false
 	for group, early := range w {
 		if early.ComputedAt > flushed || early.Resolved <= resolved[group] {

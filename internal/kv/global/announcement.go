@@ -9,9 +9,9 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 )
 
 // maxAnnouncedKeys is the size above which a write announces one span per index.
@@ -20,7 +20,7 @@ const maxAnnouncedKeys = 32
 // announcement suspends the leases on spans until the transaction's commit or withdrawal (S13).
 type announcement struct {
 	txn   protocol.TxnID
-	spans []kv.Span
+	spans []kvkey.Span
 	// commit is set on the proposing leader until the announcement is applied.
 	commit *commitOperation
 }
@@ -38,11 +38,11 @@ func (*withdrawCommand) GetKind() replica.CommandKind { return replica.KindWithd
 func (w *withdrawCommand) Code(c *codec.Codec)        { w.txn.Code(c) }
 
 // getLeasedSpans returns spans that cover the leased keys among writes.
-func getLeasedSpans(writes []protocol.Write) (spans []kv.Span) {
-	var cover kv.Cover
+func getLeasedSpans(writes []protocol.Write) (spans []kvkey.Span) {
+	var cover kvkey.Cover
 	for _, write := range writes {
 		switch {
-		case kv.GetPartition(write.Key) != kv.LeasedGlobal:
+		case kvkey.GetPartition(write.Key) != kvkey.LeasedGlobal:
 		case write.Kind == protocol.Bulk || len(writes) <= maxAnnouncedKeys:
 			spans = append(spans, write.GetSpan())
 		default:
@@ -86,7 +86,7 @@ type announcementIndex struct {
 }
 
 type announcedRange struct {
-	kv.Span
+	kvkey.Span
 	source *announcement
 }
 
@@ -125,7 +125,7 @@ func (x *announcementIndex) remove(announced *announcement) {
 	}
 }
 
-func (x *announcementIndex) overlaps(span kv.Span) bool {
+func (x *announcementIndex) overlaps(span kvkey.Span) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	hasKey := false

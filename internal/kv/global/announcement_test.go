@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 	"regionsql/internal/testutil"
 )
@@ -17,14 +19,14 @@ import (
 var testHolder = holderID{node: 2, startedAt: 1}
 
 func newLeasedKey(id byte) []byte {
-	return append(kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.FirstUserKeyspace, 1), id)
+	return append(kvkey.AppendIndexPrefix(nil, kvkey.LeasedGlobal, kvkey.FirstUserKeyspace, 1), id)
 }
 
 // newWriteRequest returns the commit of a transaction that began at start and writes the row id.
 func newWriteRequest(id byte, start hlc.Timestamp) *protocol.CommitRequest {
 	return &protocol.CommitRequest{
-		Txn: protocol.TxnID{Gateway: kv.NodeID(id), Start: start}, OldestPrepare: hlc.MaxTimestamp,
-		Writes: []protocol.Write{{Key: newLeasedKey(id), Changed: kv.AllColumns, Value: kv.NewRow(nil)}},
+		Txn: protocol.TxnID{Gateway: clusterid.NodeID(id), Start: start}, OldestPrepare: hlc.MaxTimestamp,
+		Writes: []protocol.Write{{Key: newLeasedKey(id), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil)}},
 	}
 }
 
@@ -43,20 +45,20 @@ func expectOnlyFirstCommitted(t *testing.T, leader *Machine, first, second proto
 
 func TestS13IndexAgreesWithTheAnnouncements(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	drawSpan := func() kv.Span {
+	drawSpan := func() kvkey.Span {
 		id := byte(random.IntN(40))
 		if random.IntN(4) > 0 {
-			return kv.Span{Start: newLeasedKey(id)}
+			return kvkey.Span{Start: newLeasedKey(id)}
 		}
-		return kv.Span{Start: newLeasedKey(id), End: newLeasedKey(id + 1 + byte(random.IntN(3)))}
+		return kvkey.Span{Start: newLeasedKey(id), End: newLeasedKey(id + 1 + byte(random.IntN(3)))}
 	}
 	machine := newTestLeader(t)
 	for index := range uint64(5000) {
-		txn := protocol.TxnID{Gateway: kv.NodeID(random.IntN(12))}
+		txn := protocol.TxnID{Gateway: clusterid.NodeID(random.IntN(12))}
 		if random.IntN(2) == 0 {
 			machine.ApplyCommand(&withdrawCommand{txn}, index, 0)
 		} else {
-			machine.ApplyCommand(&announcement{txn: txn, spans: []kv.Span{drawSpan(), drawSpan()}}, index, 0)
+			machine.ApplyCommand(&announcement{txn: txn, spans: []kvkey.Span{drawSpan(), drawSpan()}}, index, 0)
 		}
 		span, expected := drawSpan(), false
 		for _, announced := range machine.announcements {
@@ -75,7 +77,7 @@ func TestS13AnnouncementSurvivesACheckpoint(t *testing.T) {
 	checkpoint := leader.CaptureCheckpoint()
 	stored := storage.State{Index: checkpoint.Index, Checkpoint: codec.Append(nil, checkpoint)}
 	testutil.RequireNoError(t, restored.Load(stored))
-	if !restored.announcedSpans.overlaps(kv.Span{Start: newLeasedKey(1)}) {
+	if !restored.announcedSpans.overlaps(kvkey.Span{Start: newLeasedKey(1)}) {
 		t.Error("the restored replica would read an announced key under its lease")
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"maps"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -23,7 +23,7 @@ type replicatedState struct {
 	// droppedThrough is at least the timestamp of every dropped record and fence.
 	droppedThrough hlc.Timestamp
 	resolved       replica.Watermarks
-	pins           map[kv.NodeID]PinList
+	pins           map[clusterid.NodeID]PinList
 	// leases holds each holder's highest lease expiry.
 	leases        map[holderID]hlc.Timestamp
 	announcements map[protocol.TxnID]*announcement
@@ -37,7 +37,7 @@ func newReplicatedState() replicatedState {
 		records:        map[protocol.TxnID]*protocol.CommitRecord{},
 		fences:         map[protocol.TxnID]hlc.Timestamp{},
 		resolved:       replica.Watermarks{},
-		pins:           map[kv.NodeID]PinList{},
+		pins:           map[clusterid.NodeID]PinList{},
 		leases:         map[holderID]hlc.Timestamp{},
 		announcements:  map[protocol.TxnID]*announcement{},
 		announcedSpans: new(announcementIndex),
@@ -120,7 +120,7 @@ func (m *Machine) DropExpired(replica.Watermarks, hlc.Timestamp) {
 	m.dropRecordsThrough(expired)
 	maps.DeleteFunc(m.fences, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
 	maps.DeleteFunc(m.leases, func(_ holderID, expiry hlc.Timestamp) bool { return expiry <= m.closed })
-	maps.DeleteFunc(m.pins, func(_ kv.NodeID, pins PinList) bool { return m.closed.Sub(pins.ReportedAt) > pinLifetime })
+	maps.DeleteFunc(m.pins, func(_ clusterid.NodeID, pins PinList) bool { return m.closed.Sub(pins.ReportedAt) > pinLifetime })
 	if m.leadership != nil {
 		m.leadership.gate.progress.DropUnlisted(m.getTopology())
 	}

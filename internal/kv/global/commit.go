@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 )
 
 // commitOperation serves a protocol.CommitRequest.
@@ -115,7 +115,7 @@ func (m *Machine) findAlignedTimestamp(request *protocol.CommitRequest) hlc.Time
 	return aligned
 }
 
-func (o *commitOperation) enqueue(leasedSpans []kv.Span) {
+func (o *commitOperation) enqueue(leasedSpans []kvkey.Span) {
 	o.isQueued = true
 	o.machine.leadership.queued[o.request.Txn] = o
 	if len(leasedSpans) == 0 {

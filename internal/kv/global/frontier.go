@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -40,7 +40,7 @@ func newExportGate(logged *frontier.State) exportGate {
 }
 
 // raiseRegion raises each timestamp of region to at least that of floor.
-func (g *exportGate) raiseRegion(region kv.RegionID, floor frontier.Region) {
+func (g *exportGate) raiseRegion(region clusterid.RegionID, floor frontier.Region) {
 	current := g.regions[region]
 	raised := frontier.Region{
 		Frontier: max(current.Frontier, floor.Frontier), Required: max(current.Required, floor.Required),
@@ -80,7 +80,7 @@ func (m *Machine) ReceiveWitnessReports(reports []frontier.Report) {
 func (m *Machine) advanceFrontiers(now replica.Instant) {
 	gate, view := &m.leadership.gate, m.getTopology()
 	// A dropped region is included, so that nothing waits for it forever.
-	for region := kv.PrimaryRegion; int(region) <= len(view.Regions); region++ {
+	for region := clusterid.PrimaryRegion; int(region) <= len(view.Regions); region++ {
 		computed := gate.progress.ComputeFrontier(view, m.exports, region, min(m.closed, now.Timestamp))
 		gate.raiseRegion(region, frontier.Region{Frontier: computed})
 	}
@@ -168,7 +168,7 @@ func (m *Machine) applyTopologyWrite(write protocol.Write, timestamp hlc.Timesta
 
 // recoveryCommand follows the last surviving entry of a recovered global log.
 type recoveryCommand struct {
-	lostGroups []kv.GroupID
+	lostGroups []clusterid.GroupID
 	fencedAt   hlc.Timestamp
 }
 
@@ -182,7 +182,7 @@ func (r *recoveryCommand) Code(c *codec.Codec) {
 // EncodeRecoveryEntry returns the entry that a recovery of the global group adds to the surviving log, before that has
 // a leader. It freezes the frontiers of the regions of lostGroups until each of those has a recovery point (X5), and
 // records the time from the log's closed timestamp to fencedAt as a frontier.LostPeriod. The entry is idempotent.
-func EncodeRecoveryEntry(lostGroups []kv.GroupID, fencedAt hlc.Timestamp) []byte {
+func EncodeRecoveryEntry(lostGroups []clusterid.GroupID, fencedAt hlc.Timestamp) []byte {
 	return replica.EncodeCommand(nil, &recoveryCommand{lostGroups, fencedAt})
 }
 

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
@@ -20,8 +21,8 @@ func TestX5GlobalRecoveryFreezesTheFrontierAcrossARestart(t *testing.T) {
 	view := (&topology.Topology{Regions: []string{"lost", "surviving"}}).Merge(
 		&topology.Node{ID: witnessNode, Region: 2},
 		&topology.Group{
-			ID: participantGroup, Partition: kv.Partition{Home: lostRegion},
-			Voters: []kv.NodeID{1}, Witnesses: []kv.NodeID{witnessNode},
+			ID: participantGroup, Partition: kvkey.Partition{Home: lostRegion},
+			Voters: []clusterid.NodeID{1}, Witnesses: []clusterid.NodeID{witnessNode},
 		})
 	leader := newTestLeader(t)
 	leader.getTopology = func() *topology.Topology { return view }
@@ -39,7 +40,7 @@ func TestX5GlobalRecoveryFreezesTheFrontierAcrossARestart(t *testing.T) {
 
 	leader.StopLeading()
 	for range 2 {
-		entry, err := leader.DecodeEntry(EncodeRecoveryEntry([]kv.GroupID{participantGroup}, 190))
+		entry, err := leader.DecodeEntry(EncodeRecoveryEntry([]clusterid.GroupID{participantGroup}, 190))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,9 +66,9 @@ func TestX2EarlyWatermarkWaitsForItsGroupAndForTheFlush(t *testing.T) {
 	const witnessNode, stalledGroup, second = 2, participantGroup + 1, hlc.Timestamp(time.Second)
 	view := (&topology.Topology{Regions: []string{"home", "other"}}).Merge(
 		&topology.Node{ID: witnessNode, Region: 2}, &topology.ExportPolicy{Region: 1, EnforcedLosses: 1})
-	for _, id := range []kv.GroupID{participantGroup, stalledGroup} {
+	for _, id := range []clusterid.GroupID{participantGroup, stalledGroup} {
 		view = view.Merge(&topology.Group{
-			ID: id, Partition: kv.Partition{Home: 1, Class: 1}, Voters: []kv.NodeID{1}, Witnesses: []kv.NodeID{witnessNode},
+			ID: id, Partition: kvkey.Partition{Home: 1, Class: 1}, Voters: []clusterid.NodeID{1}, Witnesses: []clusterid.NodeID{witnessNode},
 		})
 	}
 	leader := newTestLeader(t)

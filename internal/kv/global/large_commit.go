@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Every node receives and applies a global write before it can rely on the entries behind it. So the
@@ -70,7 +71,7 @@ func (m *Machine) lockCommit(owner *lock.Owner, request *protocol.CommitRequest)
 
 // findRowWrites returns the leading single-row writes in span, as indexes into the sorted writes, and the
 // columns that they change.
-func findRowWrites(writes []protocol.Write, span kv.Span) (first, end int, changed kv.ColumnSet) {
+func findRowWrites(writes []protocol.Write, span kvkey.Span) (first, end int, changed kvrow.ColumnSet) {
 	first, _ = slices.BinarySearchFunc(writes, span.Start, func(write protocol.Write, key []byte) int {
 		return bytes.Compare(write.Key, key)
 	})

@@ -10,8 +10,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -52,7 +52,7 @@ type leadership struct {
 	grouping    writeGrouping
 	lastLeaseAt hlc.Timestamp
 	// lastReportTimes keeps the second copy of a report out of the log.
-	lastReportTimes map[kv.NodeID]hlc.Timestamp
+	lastReportTimes map[clusterid.NodeID]hlc.Timestamp
 	gate            exportGate
 }
 
@@ -189,7 +189,7 @@ func (m *Machine) StartLeading(hlc.Timestamp) {
 		inheritedThrough: m.closed,
 		committing:       map[protocol.TxnID]bool{},
 		queued:           map[protocol.TxnID]*commitOperation{},
-		lastReportTimes:  map[kv.NodeID]hlc.Timestamp{},
+		lastReportTimes:  map[clusterid.NodeID]hlc.Timestamp{},
 		gate:             newExportGate(m.exports),
 	}
 	// Only the leader that announced a write can commit it (S13).

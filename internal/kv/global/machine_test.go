@@ -3,8 +3,8 @@ package global
 import (
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
@@ -12,13 +12,13 @@ import (
 	"regionsql/internal/topology"
 )
 
-const participantGroup kv.GroupID = 2
+const participantGroup clusterid.GroupID = 2
 
 var testTxn = protocol.TxnID{Gateway: 1, Start: 1}
 
 func newTestLeader(t *testing.T) *Machine {
-	node := replicatest.NewNode(t, &topology.Group{ID: kv.GlobalGroup})
-	view := new(topology.Topology).Merge(&topology.Group{ID: participantGroup, Voters: []kv.NodeID{1}})
+	node := replicatest.NewNode(t, &topology.Group{ID: clusterid.GlobalGroup})
+	view := new(topology.Topology).Merge(&topology.Group{ID: participantGroup, Voters: []clusterid.NodeID{1}})
 	leader := NewMachine(node.Config, NewHolder(1, 1), func() *topology.Topology { return view })
 	if err := leader.Load(storage.State{}); err != nil {
 		t.Fatal(err)

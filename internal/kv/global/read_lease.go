@@ -7,10 +7,11 @@ import (
 	"sync/atomic"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 )
 
 // Read leases (S13) let a node read leased global keys beyond its closed timestamp, up to the lease's
@@ -20,7 +21,7 @@ import (
 
 // holderID names one run of a node: a restart forgets which reads it has served.
 type holderID struct {
-	node      kv.NodeID
+	node      clusterid.NodeID
 	startedAt hlc.Timestamp
 }
 
@@ -40,7 +41,7 @@ type Holder struct {
 }
 
 // NewHolder returns the holder for the run of node that began at startedAt.
-func NewHolder(node kv.NodeID, startedAt hlc.Timestamp) *Holder {
+func NewHolder(node clusterid.NodeID, startedAt hlc.Timestamp) *Holder {
 	return &Holder{id: holderID{node, startedAt}}
 }
 
@@ -108,7 +109,7 @@ func (m *Machine) extendClosedByLease(request *protocol.ReadRequest, limit hlc.T
 		return closed
 	}
 	for span := range request.Spans {
-		if kv.GetPartition(span.Start) != kv.LeasedGlobal || m.announcedSpans.overlaps(span) {
+		if kvkey.GetPartition(span.Start) != kvkey.LeasedGlobal || m.announcedSpans.overlaps(span) {
 			return closed
 		}
 	}

@@ -7,14 +7,15 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 )
 
-var topologyPrefix = kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.TopologyKeyspace, 0)[:kv.KeyspacePrefixLength]
+var topologyPrefix = kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.TopologyKeyspace, 0)[:kvkey.KeyspacePrefixLength]
 
 // commitCommand commits a global transaction.
 type commitCommand struct {
@@ -83,7 +84,7 @@ func isTopologyWrite(write protocol.Write) bool { return bytes.HasPrefix(write.K
 
 // FindCommitRecord returns the record of txn. Without one, mayBeDropped tells whether there can
 // have been one for an attempt that group prepared at preparedAt. It only reads.
-func (m *Machine) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, preparedAt hlc.Timestamp) (
+func (m *Machine) FindCommitRecord(txn protocol.TxnID, group clusterid.GroupID, preparedAt hlc.Timestamp) (
 	record *protocol.CommitRecord, mayBeDropped bool,
 ) {
 	return m.records[txn], preparedAt <= min(m.droppedThrough, m.resolved[group])

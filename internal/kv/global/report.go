@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -39,7 +39,7 @@ func (p *PinList) NeedsReport(logged PinList) bool {
 
 // Report is what a node tells all others through the global log. Pins.ReportedAt is read after Resolved is computed.
 type Report struct {
-	Node     kv.NodeID
+	Node     clusterid.NodeID
 	Pins     PinList
 	Resolved replica.Watermarks
 }
@@ -135,6 +135,6 @@ func (m *Machine) applyReport(report *Report) {
 }
 
 // GetReportedState returns a copy of the watermarks and of every node's pins. It only reads.
-func (m *Machine) GetReportedState() (replica.Watermarks, map[kv.NodeID]PinList) {
+func (m *Machine) GetReportedState() (replica.Watermarks, map[clusterid.NodeID]PinList) {
 	return maps.Clone(m.resolved), maps.Clone(m.pins)
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // A cross-region transaction reads global rows without locks, and fails if one changes before it commits.
@@ -43,7 +43,7 @@ type writeGrouping struct {
 }
 
 // recordFailure notes that a write to changed, at changedAt, has failed request.
-func (g *writeGrouping) recordFailure(request *protocol.CommitRequest, changed kv.Span, changedAt, now hlc.Timestamp) {
+func (g *writeGrouping) recordFailure(request *protocol.CommitRequest, changed kvkey.Span, changedAt, now hlc.Timestamp) {
 	// A writer's retry takes locks, and a schema change is rare.
 	if len(request.Writes) > 0 || isInternalSpan(changed) {
 		return
@@ -67,7 +67,7 @@ func (g *writeGrouping) maybeRecordReads(request *protocol.CommitRequest, now hl
 		switch {
 		case isInternalSpan(read.Span):
 		case !read.Span.IsPoint():
-			read.Span = kv.Span{Start: slices.Clone(read.Span.Start), End: slices.Clone(read.Span.End)}
+			read.Span = kvkey.Span{Start: slices.Clone(read.Span.Start), End: slices.Clone(read.Span.End)}
 			retained := g.contestedRanges[max(0, len(g.contestedRanges)+1-maxContestedRanges):]
 			g.contestedRanges = append(retained, read)
 		case len(g.contestedKeys) < maxContestedKeys:
@@ -77,7 +77,7 @@ func (g *writeGrouping) maybeRecordReads(request *protocol.CommitRequest, now hl
 	}
 }
 
-func isInternalSpan(span kv.Span) bool { return kv.GetIndexID(span.Start).IsInternal() }
+func isInternalSpan(span kvkey.Span) bool { return kvkey.GetIndexID(span.Start).IsInternal() }
 
 func (g *writeGrouping) isContested(write protocol.Write, now hlc.Timestamp) bool {
 	conflicts := func(read protocol.Read) bool {

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // groupingTest runs a leader whose groups are 800 ms apart. Times are in milliseconds.
@@ -40,18 +41,18 @@ func (g *groupingTest) submitAt(arrivalMS hlc.Timestamp, request *protocol.Commi
 
 func TestContestedWritesCommitInGroups(t *testing.T) {
 	g := &groupingTest{T: t, leader: newTestLeader(t)}
-	unleasedKey := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.FirstUserKeyspace, 1)
+	unleasedKey := kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.FirstUserKeyspace, 1)
 	g.submitAt(1000, newWriteRequest(1, 1000*millisecond))
 	failed := &protocol.CommitRequest{Txn: testTxn, OldestPrepare: 100}
-	for _, span := range []kv.Span{
+	for _, span := range []kvkey.Span{
 		{Start: newLeasedKey(1)}, {Start: newLeasedKey(2)}, {Start: newLeasedKey(5), End: newLeasedKey(9)},
 		{Start: unleasedKey},
 	} {
-		failed.Reads = append(failed.Reads, protocol.Read{Span: span, Columns: kv.AllColumns, Timestamp: 50})
+		failed.Reads = append(failed.Reads, protocol.Read{Span: span, Columns: kvrow.AllColumns, Timestamp: 50})
 	}
 	g.submitAt(1100, failed)
 	committed := &protocol.CommitRequest{Txn: protocol.TxnID{Gateway: 1, Start: 2}, OldestPrepare: 100}
-	committed.Reads = []protocol.Read{{Span: kv.Span{Start: newLeasedKey(4)}, Columns: kv.AllColumns, Timestamp: 50}}
+	committed.Reads = []protocol.Read{{Span: kvkey.Span{Start: newLeasedKey(4)}, Columns: kvrow.AllColumns, Timestamp: 50}}
 	g.submitAt(1100, committed)
 
 	writes := []struct {

@@ -8,9 +8,10 @@ import (
 
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 const (
@@ -99,7 +100,7 @@ func (h *Host) CountUnrewrittenChunks() map[protocol.TxnID]int {
 func (h *Host) EstimateUnrewrittenBytes(isSelected func(protocol.TxnID) bool) (byteCount uint64) {
 	for id, r := range h.getReplicas() {
 		group := h.GetTopology().Groups[id]
-		if id != kv.GlobalGroup && (group == nil || !slices.Contains(group.Voters, h.Node)) {
+		if id != clusterid.GlobalGroup && (group == nil || !slices.Contains(group.Voters, h.Node)) {
 			continue
 		}
 		r.mutex.RLock()
@@ -136,7 +137,7 @@ func (r *Replica) clearAbandonedChunks() error {
 	defer func() { r.chunkScan.nextAt = startedAt.Add(chunkScanIntervalFactor * time.Since(startedAt)) }()
 	for rest := protocol.StagingSpan; ; {
 		var txn protocol.TxnID
-		err := r.store.BypassCache().Scan(rest, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+		err := r.store.BypassCache().Scan(rest, false, func(key []byte, _ kvrow.Row, _ hlc.Timestamp) bool {
 			txn = protocol.ParseStagingKey(key)
 			return false
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
@@ -54,7 +55,7 @@ func (r *Replica) captureChanges(feeds FeedList, limit hlc.Timestamp) (flushLimi
 		MaxBytes: maxCapturedBytes,
 	}
 	// The replicas of a regional group in its home region are its present and future voters.
-	if home := r.state.Group.Partition.Home; home == kv.GlobalHome || home == r.host.Region {
+	if home := r.state.Group.Partition.Home; home == clusterid.GlobalHome || home == r.host.Region {
 		step.Demand = changelog.SumDemands(feeds.Rows, home)
 	}
 	if indexes := r.host.secondaryIndexes.Load(); indexes != nil {
@@ -95,7 +96,7 @@ func (h *Host) readChanges(request *changelog.ReadRequest) (response changelog.R
 // CountRetainedBytes returns the size of the changes above confirmed in this node's logs of homes and of the global group.
 func (h *Host) CountRetainedBytes(confirmed hlc.Timestamp, homes changelog.HomeSet) (byteCount uint64) {
 	for _, r := range h.getReplicas() {
-		if home := r.state.Group.Partition.Home; home == kv.GlobalHome || homes.Contains(home) {
+		if home := r.state.Group.Partition.Home; home == clusterid.GlobalHome || homes.Contains(home) {
 			logBytes, _ := r.changes.CountBytesAfter(confirmed) // A read of the log reports an unreadable store.
 			byteCount += logBytes
 		}
@@ -104,7 +105,7 @@ func (h *Host) CountRetainedBytes(confirmed hlc.Timestamp, homes changelog.HomeS
 }
 
 // RetainsChanges reports whether a feed may have yet to confirm a change of group, which must then not retire (S33).
-func (h *Host) RetainsChanges(group kv.GroupID) bool {
+func (h *Host) RetainsChanges(group clusterid.GroupID) bool {
 	r := h.findReplica(group)
 	if r == nil {
 		return false

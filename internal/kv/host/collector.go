@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
@@ -53,15 +53,15 @@ type collector struct {
 	mutex sync.Mutex
 	// candidates is derived from topology, and is empty in a small region.
 	topology   *topology.Topology
-	candidates []kv.NodeID
+	candidates []clusterid.NodeID
 	pending    leaderBatch
 }
 
 // listCollectorCandidates omits the voters of the global group, which the collectors relieve.
-func listCollectorCandidates(view *topology.Topology, region kv.RegionID) (candidates []kv.NodeID) {
+func listCollectorCandidates(view *topology.Topology, region clusterid.RegionID) (candidates []clusterid.NodeID) {
 	nodes := view.ListRegionNodes(region)
 	for _, node := range nodes {
-		if len(nodes) > maxDirectRegionSize && !slices.Contains(view.Groups[kv.GlobalGroup].Voters, node.ID) {
+		if len(nodes) > maxDirectRegionSize && !slices.Contains(view.Groups[clusterid.GlobalGroup].Voters, node.ID) {
 			candidates = append(candidates, node.ID)
 		}
 	}
@@ -69,7 +69,7 @@ func listCollectorCandidates(view *topology.Topology, region kv.RegionID) (candi
 }
 
 // getCollectorCandidates is listCollectorCandidates for this node's region.
-func (h *Host) getCollectorCandidates() []kv.NodeID {
+func (h *Host) getCollectorCandidates() []clusterid.NodeID {
 	c, current := &h.collector, h.GetTopology()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -80,7 +80,7 @@ func (h *Host) getCollectorCandidates() []kv.NodeID {
 }
 
 // selectCollectors returns the first collectorCount reachable candidates, or nil if there are fewer.
-func (h *Host) selectCollectors(candidates []kv.NodeID) (collectors []kv.NodeID) {
+func (h *Host) selectCollectors(candidates []clusterid.NodeID) (collectors []clusterid.NodeID) {
 	for _, node := range candidates {
 		if h.Transport.IsReachable(node) {
 			if collectors = append(collectors, node); len(collectors) == collectorCount {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/deadlock"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
@@ -76,7 +76,7 @@ func (h *Host) reportLockWaits() {
 	}
 }
 
-func (h *Host) findDetector(scope int) kv.NodeID {
+func (h *Host) findDetector(scope int) clusterid.NodeID {
 	if leader := h.getGlobal().getLeaderHint(); scope == clusterScope && leader != 0 {
 		return leader
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -25,13 +25,13 @@ const (
 )
 
 // subscription asks for the reports about the groups of region. To a node of that region it says that commits wait.
-type subscription struct{ region kv.RegionID }
+type subscription struct{ region clusterid.RegionID }
 
 func (s *subscription) Code(c *codec.Codec) { codec.Uint(c, &s.region) }
 
 // regionReports is the message to a subscriber.
 type regionReports struct {
-	region  kv.RegionID
+	region  clusterid.RegionID
 	reports []frontier.Report
 }
 
@@ -44,7 +44,7 @@ func (r *regionReports) Code(c *codec.Codec) {
 type frontierWatcher struct {
 	mutex    sync.Mutex
 	progress frontier.Progress
-	regions  map[kv.RegionID]*watchedFrontier
+	regions  map[clusterid.RegionID]*watchedFrontier
 }
 
 type watchedFrontier struct {
@@ -59,18 +59,18 @@ type subscriberSet struct {
 }
 
 type subscriber struct {
-	node   kv.NodeID
-	region kv.RegionID
+	node   clusterid.NodeID
+	region clusterid.RegionID
 }
 
 // AwaitFrontier waits until the frontier of region has reached timestamp, or ctx ends. The caller must then check that
 // no recovery has discarded timestamp (X5).
-func (h *Host) AwaitFrontier(ctx context.Context, region kv.RegionID, timestamp hlc.Timestamp) error {
+func (h *Host) AwaitFrontier(ctx context.Context, region clusterid.RegionID, timestamp hlc.Timestamp) error {
 	return h.watchFrontier(region).await(ctx, timestamp, func() { h.watchFrontier(region) })
 }
 
 // watchFrontier returns the computed frontier of region, and renews the subscription if that is due.
-func (h *Host) watchFrontier(region kv.RegionID) *watchedFrontier {
+func (h *Host) watchFrontier(region clusterid.RegionID) *watchedFrontier {
 	w := &h.watcher
 	w.mutex.Lock()
 	watched := w.regions[region]
@@ -90,10 +90,10 @@ func (h *Host) watchFrontier(region kv.RegionID) *watchedFrontier {
 	return watched
 }
 
-func (h *Host) sendSubscription(region kv.RegionID) {
+func (h *Host) sendSubscription(region clusterid.RegionID) {
 	view, payload := h.GetTopology(), codec.Append(nil, &subscription{region})
 	for _, other := range view.ListRegions() {
-		var receivers []kv.NodeID
+		var receivers []clusterid.NodeID
 		if other != region {
 			receivers = h.selectCollectors(listCollectorCandidates(view, other))
 		}
@@ -108,7 +108,7 @@ func (h *Host) sendSubscription(region kv.RegionID) {
 	}
 }
 
-func (h *Host) receiveSubscription(node kv.NodeID, region kv.RegionID) {
+func (h *Host) receiveSubscription(node clusterid.NodeID, region clusterid.RegionID) {
 	if region == h.Region {
 		h.noteExportWait()
 		return
@@ -119,13 +119,13 @@ func (h *Host) receiveSubscription(node kv.NodeID, region kv.RegionID) {
 }
 
 // listByRegion returns the current subscribers, and forgets the others.
-func (s *subscriberSet) listByRegion() map[kv.RegionID][]kv.NodeID {
+func (s *subscriberSet) listByRegion() map[clusterid.RegionID][]clusterid.NodeID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.expiries) == 0 {
 		return nil
 	}
-	now, nodes := time.Now(), map[kv.RegionID][]kv.NodeID{}
+	now, nodes := time.Now(), map[clusterid.RegionID][]clusterid.NodeID{}
 	maps.DeleteFunc(s.expiries, func(_ subscriber, expiry time.Time) bool { return now.After(expiry) })
 	for current := range s.expiries {
 		nodes[current.region] = append(nodes[current.region], current.node)

@@ -7,11 +7,13 @@ import (
 	"sync"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // RowState describes the rows of one replica to the recovery of its group.
@@ -25,8 +27,8 @@ type RowState struct {
 }
 
 // DescribeRows returns the state of this node's loaded replicas.
-func (h *Host) DescribeRows() map[kv.GroupID]RowState {
-	states := map[kv.GroupID]RowState{}
+func (h *Host) DescribeRows() map[clusterid.GroupID]RowState {
+	states := map[clusterid.GroupID]RowState{}
 	for group, r := range h.getReplicas() {
 		r.mutex.RLock()
 		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Flushed: r.state.Versions.GetFlushed()}
@@ -51,7 +53,7 @@ func (h *Host) GetWatermarks() replica.Watermarks {
 }
 
 // SummarizeAttempts returns what this node's replica of a regional group, if any, knows of recent attempts.
-func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]regional.AttemptSummary {
+func (h *Host) SummarizeAttempts(group clusterid.GroupID) map[regional.AttemptID]regional.AttemptSummary {
 	r := h.findRegional(group)
 	if r == nil {
 		return nil
@@ -63,14 +65,14 @@ func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]region
 
 // FinishAttempts tells the leader of group, which is not fenced, of those of commits that are unresolved in this
 // node's replica. It returns once the log has their outcomes.
-func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits regional.Outcomes) error {
+func (h *Host) FinishAttempts(ctx context.Context, group clusterid.GroupID, commits regional.Outcomes) error {
 	for {
 		unresolvedCount := 0
 		for id, summary := range h.SummarizeAttempts(group) {
 			if summary.PreparedAt != 0 && commits[id] != 0 {
 				unresolvedCount++
 				h.Router.BroadcastFinish(protocol.Finish{
-					Groups: []kv.GroupID{group}, Txn: id.Txn, Attempt: id.Attempt, CommitTimestamp: commits[id],
+					Groups: []clusterid.GroupID{group}, Txn: id.Txn, Attempt: id.Attempt, CommitTimestamp: commits[id],
 					IsFromRecovery: true,
 				})
 			}
@@ -89,7 +91,7 @@ type FencedReplica struct{ replica *Replica }
 
 // GetFencedReplica returns this node's replica of group. Unless the group is fenced, only DescribeState and
 // GetReleasedSpans may be called.
-func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
+func (h *Host) GetFencedReplica(group clusterid.GroupID) (*FencedReplica, error) {
 	r := h.findRegional(group)
 	if r == nil {
 		return nil, fmt.Errorf("this node has no replica of group %d", group)
@@ -151,7 +153,7 @@ func (r *Replica) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQu
 }
 
 // ReadNewest implements move.Reader.
-func (f *FencedReplica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error) {
+func (f *FencedReplica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kvrow.Row, error) {
 	return f.replica.ReadNewest(keys, cursors...)
 }
 
@@ -161,11 +163,11 @@ func (h *Host) GetGlobalWriteTimestamp(ctx context.Context, key []byte) (hlc.Tim
 	ctx, cancel := context.WithTimeout(ctx, 10*protocol.FlushDelay)
 	defer cancel()
 	for {
-		latest, err := h.ScanLatestGlobal(kv.Span{Start: key, End: append(slices.Clip(key), 0)})
+		latest, err := h.ScanLatestGlobal(kvkey.Span{Start: key, End: append(slices.Clip(key), 0)})
 		if err != nil || len(latest) == 0 {
 			return 0, err
 		}
-		row, timestamp, err := h.Engine.Group(kv.GlobalGroup).Get(key)
+		row, timestamp, err := h.Engine.Group(clusterid.GlobalGroup).Get(key)
 		if err != nil || slices.Equal(row, latest[0].Row) {
 			return timestamp, err
 		}

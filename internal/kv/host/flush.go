@@ -8,8 +8,8 @@ import (
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -75,7 +75,7 @@ func (r *Replica) roundFlushTimestamp(through hlc.Timestamp) hlc.Timestamp {
 	r.mutex.RUnlock()
 	intervalCount := min(maxFlushBytes/(bytesPerInterval+1), maxFlushedIntervalCount)
 	// The global group has few writes, and its replicas keep checkpoints at the same log positions.
-	if intervalCount <= 1 || r.state.Group.ID == kv.GlobalGroup {
+	if intervalCount <= 1 || r.state.Group.ID == clusterid.GlobalGroup {
 		return through
 	}
 	phase := (hlc.Timestamp(r.state.Group.ID) + hlc.Timestamp(r.host.Node)) * hlc.Timestamp(flushInterval)

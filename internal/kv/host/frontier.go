@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication/witness"
@@ -16,7 +16,7 @@ import (
 func (h *Host) GetExports() *frontier.State { return h.exports.Load() }
 
 // GetLoggedFrontier returns the frontier of region in this node's replica of the global log (X1). It takes no mutex.
-func (h *Host) GetLoggedFrontier(region kv.RegionID) hlc.Timestamp {
+func (h *Host) GetLoggedFrontier(region clusterid.RegionID) hlc.Timestamp {
 	return h.GetExports().Regions[region].Frontier
 }
 
@@ -31,7 +31,7 @@ type localWitnesses struct {
 func (h *Host) ReportWitnessSync(synced []witness.Progress) {
 	reports := make([]frontier.Report, 0, len(synced))
 	for _, progress := range synced {
-		if progress.Group != kv.GlobalGroup {
+		if progress.Group != clusterid.GlobalGroup {
 			id := frontier.Witness{Group: progress.Group, Node: h.Node}
 			reports = append(reports, frontier.Report{Witness: id, Closed: progress.Closed})
 		}
@@ -59,7 +59,7 @@ func (h *Host) listWitnessReports() (reports []frontier.Report) {
 
 // IsFrontierStalled reports whether global commits wait for the frontier of region, and that trails the global log by
 // more than protocol.MaxExportWait.
-func (h *Host) IsFrontierStalled(region kv.RegionID) bool {
+func (h *Host) IsFrontierStalled(region clusterid.RegionID) bool {
 	lag := min(h.globalDecided.Get(), h.Clock.Latest()).Sub(h.GetLoggedFrontier(region))
 	return lag > protocol.MaxExportWait+h.Clock.MaxOffset() && h.GetTopology().GetExportPolicy(region).EnforcedLosses > 0
 }
@@ -94,7 +94,7 @@ func (h *Host) observeExportLag() {
 
 // mustPauseForExport reports whether moves and bulk writes must add nothing to the log of a group of this node's
 // region. They could send it faster than its witnesses receive it, which would delay every commit that involves the region.
-func (h *Host) mustPauseForExport(id kv.GroupID) bool {
+func (h *Host) mustPauseForExport(id clusterid.GroupID) bool {
 	view := h.GetTopology()
 	group := view.Groups[id]
 	return h.isExportLagging.Load() && group != nil && view.LimitsFrontier(group)

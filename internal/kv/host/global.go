@@ -8,8 +8,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -123,7 +123,7 @@ func (r *Replica) publishTopologyLocked() {
 }
 
 // FindCommitRecord implements regional.GlobalLog.
-func (h *Host) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, preparedAt hlc.Timestamp) (
+func (h *Host) FindCommitRecord(txn protocol.TxnID, group clusterid.GroupID, preparedAt hlc.Timestamp) (
 	record *protocol.CommitRecord, mayBeDropped bool,
 ) {
 	r := h.getGlobal()
@@ -188,7 +188,7 @@ func (h *Host) ReleaseReadLease() {
 	ctx, cancel := context.WithTimeout(h.ctx, protocol.ReadLeaseDuration)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, voter := range h.GetTopology().Groups[kv.GlobalGroup].Voters {
+	for _, voter := range h.GetTopology().Groups[clusterid.GlobalGroup].Voters {
 		// A leader that misses the message waits until the lease ends.
 		calls.Go(func() { _, _ = h.Transport.Call(ctx, voter, transport.Control, protocol.MethodAcknowledge, payload) })
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -19,7 +19,7 @@ const confirmationTimeout = time.Second
 // for all reachable nodes, at most for confirmationTimeout.
 func (h *Host) ConfirmGlobalLog(ctx context.Context, timestamp hlc.Timestamp) bool {
 	view := h.GetTopology()
-	var nodes []kv.NodeID
+	var nodes []clusterid.NodeID
 	for _, node := range view.ListNodes() {
 		if node.ID == h.Node || h.Transport.IsReachable(node.ID) {
 			nodes = append(nodes, node.ID)
@@ -36,12 +36,12 @@ func (h *Host) ConfirmGlobalLog(ctx context.Context, timestamp hlc.Timestamp) bo
 	defer cancel()
 	request := binary.BigEndian.AppendUint64(nil, uint64(timestamp))
 	replies := h.Transport.CallNodes(ctx, nodes, transport.Control, protocol.MethodConfirmGlobalLog, request)
-	return coversEveryRegion(view, slices.DeleteFunc(nodes, func(node kv.NodeID) bool { return len(replies[node]) == 0 }))
+	return coversEveryRegion(view, slices.DeleteFunc(nodes, func(node clusterid.NodeID) bool { return len(replies[node]) == 0 }))
 }
 
 // coversEveryRegion ignores the regions without nodes.
-func coversEveryRegion(view *topology.Topology, nodes []kv.NodeID) bool {
-	isCovered := map[kv.RegionID]bool{}
+func coversEveryRegion(view *topology.Topology, nodes []clusterid.NodeID) bool {
+	isCovered := map[clusterid.RegionID]bool{}
 	for _, node := range nodes {
 		isCovered[view.Nodes[node].Region] = true
 	}

@@ -17,6 +17,7 @@ import (
 
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
@@ -34,8 +35,8 @@ const tickInterval = 20 * time.Millisecond
 
 // Config is what a Host needs from its node.
 type Config struct {
-	Node        kv.NodeID
-	Region      kv.RegionID
+	Node        clusterid.NodeID
+	Region      clusterid.RegionID
 	Clock       *hlc.Clock
 	Transport   *transport.Transport
 	Engine      *storage.Engine
@@ -70,7 +71,7 @@ type Host struct {
 	Config
 	Router *router.Router
 	// replicas is copied on write, under replicasMutex.
-	replicas      atomic.Pointer[map[kv.GroupID]*Replica]
+	replicas      atomic.Pointer[map[clusterid.GroupID]*Replica]
 	replicasMutex sync.Mutex
 	// global is never nil: while the node has no global replica it is one that is not loaded.
 	global   atomic.Pointer[Replica]
@@ -117,10 +118,10 @@ func NewHost(config Config) *Host {
 	h.globalDecided.scheduler = h.Transport.GetScheduler()
 	h.exports.Store(new(frontier.State))
 	h.witnesses.progress = frontier.Progress{}
-	h.watcher.progress, h.watcher.regions = frontier.Progress{}, map[kv.RegionID]*watchedFrontier{}
+	h.watcher.progress, h.watcher.regions = frontier.Progress{}, map[clusterid.RegionID]*watchedFrontier{}
 	h.subscribers.expiries = map[subscriber]time.Time{}
-	h.replicas.Store(&map[kv.GroupID]*Replica{})
-	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
+	h.replicas.Store(&map[clusterid.GroupID]*Replica{})
+	h.global.Store(h.newReplica(&topology.Group{ID: clusterid.GlobalGroup}))
 	h.Router = router.New(router.Config{
 		Node: h.Node, Region: h.Region, Clock: h.Clock, Transport: h.Transport, GetTopology: h.GetTopology,
 		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
@@ -175,17 +176,17 @@ func (h *Host) SetRegistry(registry Registry) { h.registry.Store(&registry) }
 // AddReplica creates this node's replica of group. It serves nothing before its first Restore.
 func (h *Host) AddReplica(group *topology.Group) *Replica {
 	r := h.newReplica(group)
-	h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { replicas[group.ID] = r })
-	if group.ID == kv.GlobalGroup {
+	h.updateReplicas(func(replicas map[clusterid.GroupID]*Replica) { replicas[group.ID] = r })
+	if group.ID == clusterid.GlobalGroup {
 		h.global.Store(r)
 	}
 	return r
 }
 
 // RemoveReplica drops a replica whose replication has stopped. It leaves the stored rows alone.
-func (h *Host) RemoveReplica(group kv.GroupID) {
+func (h *Host) RemoveReplica(group clusterid.GroupID) {
 	if r := h.findReplica(group); r != nil {
-		h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { delete(replicas, group) })
+		h.updateReplicas(func(replicas map[clusterid.GroupID]*Replica) { delete(replicas, group) })
 		r.StopLeading()
 		r.flushMutex.Lock()
 		defer r.flushMutex.Unlock()
@@ -193,7 +194,7 @@ func (h *Host) RemoveReplica(group kv.GroupID) {
 	}
 }
 
-func (h *Host) updateReplicas(update func(map[kv.GroupID]*Replica)) {
+func (h *Host) updateReplicas(update func(map[clusterid.GroupID]*Replica)) {
 	h.replicasMutex.Lock()
 	defer h.replicasMutex.Unlock()
 	replicas := maps.Clone(h.getReplicas())
@@ -201,19 +202,19 @@ func (h *Host) updateReplicas(update func(map[kv.GroupID]*Replica)) {
 	h.replicas.Store(&replicas)
 }
 
-func (h *Host) getReplicas() map[kv.GroupID]*Replica  { return *h.replicas.Load() }
-func (h *Host) findReplica(group kv.GroupID) *Replica { return h.getReplicas()[group] }
-func (h *Host) getGlobal() *Replica                   { return h.global.Load() }
+func (h *Host) getReplicas() map[clusterid.GroupID]*Replica  { return *h.replicas.Load() }
+func (h *Host) findReplica(group clusterid.GroupID) *Replica { return h.getReplicas()[group] }
+func (h *Host) getGlobal() *Replica                          { return h.global.Load() }
 
 // findRegional is findReplica, but returns nil for the global group.
-func (h *Host) findRegional(group kv.GroupID) *Replica {
-	if group == kv.GlobalGroup {
+func (h *Host) findRegional(group clusterid.GroupID) *Replica {
+	if group == clusterid.GlobalGroup {
 		return nil
 	}
 	return h.findReplica(group)
 }
 
-func (h *Host) getLeaderHint(group kv.GroupID) kv.NodeID {
+func (h *Host) getLeaderHint(group clusterid.GroupID) clusterid.NodeID {
 	if r := h.findReplica(group); r != nil {
 		return r.getLeaderHint()
 	}

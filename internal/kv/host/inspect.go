@@ -5,11 +5,13 @@ import (
 	"math"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -18,7 +20,7 @@ const pollTimeout = 2 * time.Second
 
 // Status describes one replica, for diagnosis.
 type Status struct {
-	Group        kv.GroupID
+	Group        clusterid.GroupID
 	IsLeader     bool
 	AppliedIndex uint64
 	Closed       hlc.Timestamp
@@ -71,14 +73,14 @@ func (h *Host) ListLocks() (locks []lock.Description) {
 
 // ScanLatestGlobal returns the newest applied rows of a global span, future ones included. It
 // returns no rows while the global replica is not loaded.
-func (h *Host) ScanLatestGlobal(span kv.Span) ([]kv.Pair, error) {
+func (h *Host) ScanLatestGlobal(span kvkey.Span) ([]kv.Pair, error) {
 	r := h.getGlobal()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.scanLatestLocked(span)
 }
 
-func (r *Replica) scanLatestLocked(span kv.Span) (pairs []kv.Pair, err error) {
+func (r *Replica) scanLatestLocked(span kvkey.Span) (pairs []kv.Pair, err error) {
 	probe := mvcc.Probe{Timestamp: r.global.GetAppliedTimestamp()}
 	cursors := []protocol.Cursor{{Span: span, Limit: math.MaxInt}}
 	for r.state.IsLoaded && cursors[0].Span.Start != nil {
@@ -96,10 +98,10 @@ func (r *Replica) scanLatestLocked(span kv.Span) (pairs []kv.Pair, err error) {
 // PollNodes calls nodes in parallel, and returns the replies that arrive within pollTimeout.
 func (h *Host) PollNodes(
 	ctx context.Context, nodes []*topology.Node, method transport.Method, payload []byte,
-) map[kv.NodeID][]byte {
+) map[clusterid.NodeID][]byte {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	ids := make([]kv.NodeID, len(nodes))
+	ids := make([]clusterid.NodeID, len(nodes))
 	for i, node := range nodes {
 		ids[i] = node.ID
 	}

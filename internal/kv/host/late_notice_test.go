@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -13,7 +13,7 @@ func TestS20UntrustedClockDoesNotProveThatANoticeIsEarly(t *testing.T) {
 	h := new(Host)
 	h.Clock = hlc.NewClock(50 * time.Millisecond)
 	prepare := &protocol.PrepareRequest{
-		Mode: protocol.Parallel, Participants: []kv.GroupID{2, 3}, ValidThrough: h.Clock.Now().Add(time.Minute),
+		Mode: protocol.Parallel, Participants: []clusterid.GroupID{2, 3}, ValidThrough: h.Clock.Now().Add(time.Minute),
 	}
 	if h.mayRecoveryDecide(prepare, h.Clock.Now()) {
 		t.Error("mayRecoveryDecide returned true before ValidThrough, with a trusted clock")

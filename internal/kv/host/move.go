@@ -4,12 +4,14 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/move"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
@@ -81,7 +83,7 @@ func (s moveSource) TakeChanges(minCount int) []protocol.Write {
 	return s.outgoing.TakeChanges(minCount, now.Timestamp)
 }
 
-func (s moveSource) TakeChangedSpans() []kv.Span {
+func (s moveSource) TakeChangedSpans() []kvkey.Span {
 	now := s.beginStep()
 	defer s.finishStep()
 	return s.outgoing.TakeChangedSpans(now.Timestamp)
@@ -112,7 +114,7 @@ func (s moveSource) ProposeRelease(responder protocol.Responder) {
 }
 
 // ReadNewest implements move.Reader. It ignores undecided writes, and whether the group owns the rows.
-func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kv.Row, err error) {
+func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kvrow.Row, err error) {
 	const timestamp = hlc.MaxTimestamp
 	versions := r.state.Versions
 	var fetched mvcc.Fetched
@@ -149,7 +151,7 @@ func (r *Replica) proposeMoveStep(request *protocol.MoveRequest, tag []byte, res
 	r.mutex.RLock()
 	leader := r.state.Leader
 	r.mutex.RUnlock()
-	var purged []kv.Span
+	var purged []kvkey.Span
 	var err error
 	if request.Step == protocol.MovePurge && leader != nil {
 		purged, err = move.ListIndexSpans(r, request.Span)
@@ -166,7 +168,7 @@ func (r *Replica) proposeMoveStep(request *protocol.MoveRequest, tag []byte, res
 
 // IsRetirable reports whether this node leads group, the group owns nothing, and neither a snapshot, a feed nor a
 // transaction's recovery can need it any more.
-func (h *Host) IsRetirable(group kv.GroupID) bool {
+func (h *Host) IsRetirable(group clusterid.GroupID) bool {
 	r := h.findRegional(group)
 	if r == nil || h.RetainsChanges(group) {
 		return false

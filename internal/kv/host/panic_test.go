@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -34,7 +34,7 @@ func TestPanicInAReplicaStepEndsTheProcess(t *testing.T) {
 			leader.host.Router.Start(1, leader.listRequests()[0], make(protocol.ResponseChannel, 1))
 		},
 		"finish": func(leader *testLeader) {
-			leader.host.Router.FinishLocally(&protocol.Finish{Groups: []kv.GroupID{testGroup.ID}})
+			leader.host.Router.FinishLocally(&protocol.Finish{Groups: []clusterid.GroupID{testGroup.ID}})
 		},
 		"deferred finishStep": (*testLeader).StopLeading,
 	}

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 )
 
 // clusterPinOwner is no node, so its pins outlast every restart.
-const clusterPinOwner kv.NodeID = 0
+const clusterPinOwner clusterid.NodeID = 0
 
 // SetClusterPins replaces the pins that belong to no node by the sorted timestamps, each of which is still pinned.
 // It is best effort, and the pins expire a minute after the last call.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/topology"
@@ -35,7 +35,7 @@ func (r *Replica) recoverTransactions() {
 }
 
 // startRecovery starts the outcome queries that are due, and returns the idle transactions by gateway.
-func (r *Replica) startRecovery() map[kv.NodeID]protocol.TxnList {
+func (r *Replica) startRecovery() map[clusterid.NodeID]protocol.TxnList {
 	now := r.beginStep()
 	defer r.finishStep()
 	if r.state.Leader == nil {
@@ -117,14 +117,14 @@ func (h *Host) mayRecoveryDecide(prepare *protocol.PrepareRequest, now hlc.Times
 	return now > prepare.ValidThrough && (h.MayLackFence() || slices.ContainsFunc(prepare.Participants, h.GetTopology().IsFenced))
 }
 
-func isRetired(view *topology.Topology, group kv.GroupID) bool {
+func isRetired(view *topology.Topology, group clusterid.GroupID) bool {
 	return view.Groups[group] != nil && len(view.Groups[group].Voters) == 0
 }
 
 // awaitsRecovery reports whether the recovery of one of participants may yet tell this group of a commit (S20).
-func (r *Replica) awaitsRecovery(participants []kv.GroupID) bool {
+func (r *Replica) awaitsRecovery(participants []clusterid.GroupID) bool {
 	view := r.host.GetTopology()
-	isBeingRecovered := func(group kv.GroupID) bool {
+	isBeingRecovered := func(group clusterid.GroupID) bool {
 		return view.IsFenced(group) && !isRetired(view, group)
 	}
 	return !view.IsFenced(r.state.Group.ID) && slices.ContainsFunc(participants, isBeingRecovered)
@@ -134,7 +134,7 @@ func (r *Replica) awaitsRecovery(participants []kv.GroupID) bool {
 // with the highest of their timestamps. It is Aborted or TooOld if one says so, and Unknown if ctx
 // ends first.
 func (h *Host) QueryRound(
-	ctx context.Context, query protocol.QueryRequest, groups []kv.GroupID,
+	ctx context.Context, query protocol.QueryRequest, groups []clusterid.GroupID,
 ) (hlc.Timestamp, protocol.Status) {
 	var commitTimestamp hlc.Timestamp
 	answerCount := 0
@@ -161,17 +161,17 @@ func (h *Host) QueryRound(
 }
 
 // canAnswerQueries is false if a gateway's directory lacked the partition, or if group is fenced or has retired.
-func (h *Host) canAnswerQueries(group kv.GroupID) bool {
+func (h *Host) canAnswerQueries(group clusterid.GroupID) bool {
 	view := h.GetTopology()
 	return group != 0 && !isRetired(view, group) && !view.IsFenced(group)
 }
 
 // CountNeededOutcomes returns the number of commits in this node's replica of group that another participant may not
 // have logged yet (S14).
-func (h *Host) CountNeededOutcomes(group kv.GroupID) (count int) {
+func (h *Host) CountNeededOutcomes(group clusterid.GroupID) (count int) {
 	watermarks := h.GetWatermarks()
 	for _, summary := range h.SummarizeAttempts(group) {
-		mayLack := func(other kv.GroupID) bool { return other != group && watermarks[other] < summary.CommittedAt }
+		mayLack := func(other clusterid.GroupID) bool { return other != group && watermarks[other] < summary.CommittedAt }
 		if slices.ContainsFunc(summary.Participants, mayLack) {
 			count++
 		}

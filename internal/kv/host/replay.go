@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/storage"
 )
@@ -16,7 +16,7 @@ const maxReplayVersionBytes = 8 << 20
 
 // ReplayOptions select the state that a Replay builds.
 type ReplayOptions struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	// Through is the highest timestamp of an applied command. hlc.MaxTimestamp selects the whole log.
 	Through hlc.Timestamp
 	// UsesCheckpoint starts from what this node has stored of Group, instead of from log index 1.
@@ -43,7 +43,7 @@ type Replay struct {
 // StartReplay returns a replay that the caller must close.
 func (h *Host) StartReplay(options ReplayOptions) (_ *Replay, err error) {
 	group := h.GetTopology().Groups[options.Group]
-	if group == nil || group.ID == kv.GlobalGroup {
+	if group == nil || group.ID == clusterid.GlobalGroup {
 		return nil, fmt.Errorf("this node knows no regional group %d", options.Group)
 	}
 	r, original := &Replay{options: options}, h.Engine.Group(group.ID)
@@ -131,7 +131,7 @@ type Checkpoint struct {
 }
 
 // DescribeCheckpoint describes what this node has stored of a regional group.
-func (h *Host) DescribeCheckpoint(group kv.GroupID) (Checkpoint, error) {
+func (h *Host) DescribeCheckpoint(group clusterid.GroupID) (Checkpoint, error) {
 	replay, err := h.StartReplay(ReplayOptions{Group: group, OmitsRows: true})
 	if err != nil {
 		return Checkpoint{}, err

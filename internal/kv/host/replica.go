@@ -9,8 +9,8 @@ import (
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/latch"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/mvcc"
@@ -36,7 +36,7 @@ type Log interface {
 	// GetFollowerLease returns this follower's lease (S26), or nil. Frequent calls make it request one.
 	GetFollowerLease() *protocol.FollowerLease
 	// Leader returns the presumed leader, or zero.
-	Leader() kv.NodeID
+	Leader() clusterid.NodeID
 	// LeadTime returns how far ahead of its clock the global leader stamps entries.
 	LeadTime() time.Duration
 	// NoteRead tells the leader that reads wait for this replica's closed timestamp.
@@ -102,7 +102,7 @@ func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStor
 		ReportWait:    protocol.ReportWait,
 	}
 	config.Versions.EvaluatePredicate = h.EvaluatePredicate
-	if group.ID == kv.GlobalGroup {
+	if group.ID == clusterid.GlobalGroup {
 		r.global = global.NewMachine(config, h.holder, h.GetTopology)
 		r.machine, r.state = r.global, &r.global.State
 	} else {
@@ -118,7 +118,7 @@ func (r *Replica) SetLog(log Log) { r.log.Store(&log) }
 
 func (r *Replica) getLog() Log { return *r.log.Load() }
 
-func (r *Replica) getLeaderHint() kv.NodeID {
+func (r *Replica) getLeaderHint() clusterid.NodeID {
 	if log := r.log.Load(); log != nil {
 		return (*log).Leader()
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -18,7 +18,7 @@ const watermarkInterval = time.Second
 const maxStalledPinAge = 6 * time.Hour
 
 // getReportedState returns a copy of the watermarks and of every node's pins.
-func (h *Host) getReportedState() (replica.Watermarks, map[kv.NodeID]global.PinList) {
+func (h *Host) getReportedState() (replica.Watermarks, map[clusterid.NodeID]global.PinList) {
 	r := h.getGlobal()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -42,7 +42,7 @@ func (h *Host) maybeSendReport() {
 			report.Resolved[group] = watermark
 		}
 	}
-	if h.getLeaderHint(kv.GlobalGroup) == h.Node {
+	if h.getLeaderHint(clusterid.GlobalGroup) == h.Node {
 		for id, group := range h.GetTopology().Groups {
 			// A group that was recovered, or whose region was dropped, has retired without a last watermark.
 			if len(group.Voters) == 0 && resolved[id] < hlc.MaxTimestamp {

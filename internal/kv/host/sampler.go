@@ -10,8 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *requestSampler) maybeRecord(request protocol.Request) {
 		load.LocalWritesPerSecond = requestsPerSample
 	}
 	s.record(key, isPoint, load)
-	if isPointRequest(request) && kv.GetPartition(key).Home != kv.GlobalHome {
+	if isPointRequest(request) && kvkey.GetPartition(key).Home != clusterid.GlobalHome {
 		s.pointSampleCount.Add(1)
 	}
 }
@@ -135,7 +136,7 @@ func drawKey(request protocol.Request) (key []byte, isPoint bool) {
 }
 
 // CountRequests estimates how many requests this node's replica of group has received.
-func (h *Host) CountRequests(group kv.GroupID) uint64 {
+func (h *Host) CountRequests(group clusterid.GroupID) uint64 {
 	r := h.findReplica(group)
 	if r == nil {
 		return 0
@@ -146,7 +147,7 @@ func (h *Host) CountRequests(group kv.GroupID) uint64 {
 }
 
 // ListSampledKeys returns routing keys of recent requests to this node's replica of group.
-func (h *Host) ListSampledKeys(group kv.GroupID) (keys [][]byte) {
+func (h *Host) ListSampledKeys(group clusterid.GroupID) (keys [][]byte) {
 	r := h.findReplica(group)
 	if r == nil {
 		return nil
@@ -154,7 +155,7 @@ func (h *Host) ListSampledKeys(group kv.GroupID) (keys [][]byte) {
 	r.requests.mutex.Lock()
 	defer r.requests.mutex.Unlock()
 	for _, sample := range r.requests.samples[:min(r.requests.sampleCount, maxSampledKeys)] {
-		keys = append(keys, kv.AppendRoutingKey(nil, sample.key))
+		keys = append(keys, kvkey.AppendRoutingKey(nil, sample.key))
 	}
 	return keys
 }

@@ -13,9 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/memnet"
@@ -23,8 +25,8 @@ import (
 )
 
 var (
-	testGroup = &topology.Group{ID: 2, Partition: kv.Partition{Home: 1, Class: 1}, OwnsPartitionInitially: true}
-	testKey   = append(kv.AppendIndexPrefix(nil, testGroup.Partition, 100, 1), "key"...)
+	testGroup = &topology.Group{ID: 2, Partition: kvkey.Partition{Home: 1, Class: 1}, OwnsPartitionInitially: true}
+	testKey   = append(kvkey.AppendIndexPrefix(nil, testGroup.Partition, 100, 1), "key"...)
 )
 
 // leasedLog is the log of a leader whose lease never ends.
@@ -32,7 +34,7 @@ type leasedLog struct{}
 
 func (leasedLog) Wake()                             {}
 func (leasedLog) HasLease() bool                    { return true }
-func (leasedLog) Leader() kv.NodeID                 { return 1 }
+func (leasedLog) Leader() clusterid.NodeID          { return 1 }
 func (leasedLog) AwaitsVoters() bool                { return false }
 func (leasedLog) LeadTime() time.Duration           { return 0 }
 func (leasedLog) GetPublishedClosed() hlc.Timestamp { return 0 }
@@ -76,9 +78,9 @@ func openEngine(t *testing.T, fileSystem vfs.FS) *storage.Engine {
 
 // listRequests returns a snapshot read, a locking read and an escrow request for testKey.
 func (l *testLeader) listRequests() []protocol.Request {
-	delta := kv.NewRow(nil).AppendInt(1, -1)
+	delta := kvrow.NewRow(nil).AppendInt(1, -1)
 	hold := &protocol.Hold{Total: delta}
-	write := protocol.Write{Key: testKey, Kind: protocol.Add, Changed: kv.ColumnID(1).Set(), Value: delta, Hold: hold}
+	write := protocol.Write{Key: testKey, Kind: protocol.Add, Changed: kvrow.ColumnID(1).Set(), Value: delta, Hold: hold}
 	return []protocol.Request{
 		&protocol.ReadRequest{Group: testGroup.ID, Keys: [][]byte{testKey}, Timestamp: l.host.Clock.Now()},
 		&protocol.ReadRequest{Group: testGroup.ID, Keys: [][]byte{testKey}, LockShared: true},
@@ -103,7 +105,7 @@ func TestUnreadableRowIsReportedAndNotTakenForAbsent(t *testing.T) {
 		engine := openEngine(t, errorfs.Wrap(vfs.NewMem(), failingReads))
 		defer engine.Close()
 		batch := engine.Group(testGroup.ID).NewBatch()
-		batch.Put(testKey, 1, kv.NewRow(nil).AppendInt(1, 7))
+		batch.Put(testKey, 1, kvrow.NewRow(nil).AppendInt(1, 7))
 		if err := batch.Commit(); err != nil {
 			t.Fatal(err)
 		}

@@ -10,7 +10,10 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Counters count calls, so that tests can bound the round trips of a statement.
@@ -20,7 +23,7 @@ type Counters struct {
 	RowsRead atomic.Int64
 }
 
-type tree = btree.Map[string, kv.Row]
+type tree = btree.Map[string, kvrow.Row]
 
 // database is the state that all gateways share.
 type database struct {
@@ -31,7 +34,7 @@ type database struct {
 	version  int
 	locks    map[string]*transaction
 	released chan struct{} // Closed and replaced whenever locks are released.
-	handlers map[kv.RegionID]kv.ForwardHandler
+	handlers map[clusterid.RegionID]kv.ForwardHandler
 }
 
 // Store is one gateway to an in-memory database.
@@ -43,7 +46,7 @@ type Store struct {
 	BeforeCommit func() error
 
 	*database
-	region kv.RegionID
+	region clusterid.RegionID
 }
 
 // NewStore returns a gateway, in the first of regions, to an empty database. The default regions
@@ -52,17 +55,17 @@ func NewStore(regions ...string) *Store {
 	if len(regions) == 0 {
 		regions = []string{"us-east", "us-west", "eu-west"}
 	}
-	return &Store{PageRows: 100, region: kv.PrimaryRegion, database: &database{
+	return &Store{PageRows: 100, region: clusterid.PrimaryRegion, database: &database{
 		regions:  regions,
 		latest:   new(tree),
 		locks:    map[string]*transaction{},
 		released: make(chan struct{}),
-		handlers: map[kv.RegionID]kv.ForwardHandler{},
+		handlers: map[clusterid.RegionID]kv.ForwardHandler{},
 	}}
 }
 
 // NewGateway returns a gateway in region to the same database, with its own counters.
-func (s *Store) NewGateway(region kv.RegionID) *Store {
+func (s *Store) NewGateway(region clusterid.RegionID) *Store {
 	return &Store{PageRows: s.PageRows, region: region, database: s.database}
 }
 
@@ -76,22 +79,22 @@ func (s *Store) Begin(options kv.TxnOptions) kv.Txn { return &transaction{store:
 func (s *Store) InitialRegions() []string { return s.regions }
 
 // GetRegionName implements kv.Store.
-func (s *Store) GetRegionName(region kv.RegionID) string { return s.regions[region-1] }
+func (s *Store) GetRegionName(region clusterid.RegionID) string { return s.regions[region-1] }
 
 // LocalRegion implements kv.Store.
-func (s *Store) LocalRegion() kv.RegionID { return s.region }
+func (s *Store) LocalRegion() clusterid.RegionID { return s.region }
 
 // PlaceEmptySpan implements kv.Store. There is only one node.
-func (s *Store) PlaceEmptySpan(context.Context, kv.Span) {}
+func (s *Store) PlaceEmptySpan(context.Context, kvkey.Span) {}
 
 // EnsurePartitions implements kv.Store. Every partition exists.
-func (s *Store) EnsurePartitions(context.Context, []kv.Partition) error { return nil }
+func (s *Store) EnsurePartitions(context.Context, []kvkey.Partition) error { return nil }
 
 // ClearIndex implements kv.Store.
 func (s *Store) ClearIndex(_ context.Context, prefix []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, pair := range listPairs(s.latest, kv.PrefixSpan(prefix), false, 0) {
+	for _, pair := range listPairs(s.latest, kvkey.PrefixSpan(prefix), false, 0) {
 		s.latest.Delete(string(pair.Key))
 	}
 	return nil
@@ -102,7 +105,7 @@ func (s *Store) Forward(
 	ctx context.Context, target *kv.ForwardError, _ kv.StatementOptions, encodeRequest func() []byte,
 ) ([]byte, error) {
 	s.Forwards.Add(1)
-	handler := s.getHandler(kv.GetPartition(target.Key).Home)
+	handler := s.getHandler(kvkey.GetPartition(target.Key).Home)
 	if handler == nil {
 		handler = s.getHandler(s.region)
 	}
@@ -111,8 +114,8 @@ func (s *Store) Forward(
 }
 
 // RouteSpan implements kv.Store. Each home is one group.
-func (s *Store) RouteSpan(span kv.Span) (kv.GroupID, []byte) {
-	return kv.GroupID(kv.GetPartition(span.Start).Home), nil
+func (s *Store) RouteSpan(span kvkey.Span) (clusterid.GroupID, []byte) {
+	return clusterid.GroupID(kvkey.GetPartition(span.Start).Home), nil
 }
 
 // SetForwardHandler implements kv.Store. A lock forwards its statement only to a region with a handler.
@@ -122,7 +125,7 @@ func (s *Store) SetForwardHandler(handler kv.ForwardHandler) {
 	s.handlers[s.region] = handler
 }
 
-func (d *database) getHandler(region kv.RegionID) kv.ForwardHandler {
+func (d *database) getHandler(region clusterid.RegionID) kv.ForwardHandler {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.handlers[region]
@@ -136,8 +139,8 @@ func (s *Store) CountLocks() int {
 }
 
 // listPairs returns the rows of span, at most limit of them if that is positive.
-func listPairs(rows *tree, span kv.Span, reverse bool, limit int) (pairs []kv.Pair) {
-	visit := func(key string, row kv.Row) bool {
+func listPairs(rows *tree, span kvkey.Span, reverse bool, limit int) (pairs []kv.Pair) {
+	visit := func(key string, row kvrow.Row) bool {
 		if !span.Contains([]byte(key)) {
 			return reverse && key == string(span.End)
 		}

@@ -10,14 +10,17 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 type read struct {
-	span    kv.Span
-	columns kv.ColumnSet
+	span    kvkey.Span
+	columns kvrow.ColumnSet
 }
 
 type transaction struct {
@@ -34,7 +37,7 @@ type transaction struct {
 	reads  []read
 	writes []kv.Pair
 	// changedColumns is parallel to writes, and may be longer.
-	changedColumns []kv.ColumnSet
+	changedColumns []kvrow.ColumnSet
 	// statementReads and statementWrites index the current statement's first read and write.
 	statementReads, statementWrites int
 	// visibleWrites is the number of writes in visible.
@@ -74,7 +77,7 @@ func (t *transaction) findStaleReadLocked() int {
 	return slices.IndexFunc(t.reads, func(r read) bool {
 		before, after := listPairs(t.snapshot, r.span, false, 0), listPairs(t.store.latest, r.span, false, 0)
 		return !slices.EqualFunc(before, after, func(a, b kv.Pair) bool {
-			return bytes.Equal(a.Key, b.Key) && kv.EqualColumns(a.Row, b.Row, r.columns)
+			return bytes.Equal(a.Key, b.Key) && kvrow.EqualColumns(a.Row, b.Row, r.columns)
 		})
 	})
 }
@@ -113,14 +116,14 @@ func (t *transaction) getView(seeStatementWrites bool) *tree {
 	return t.visible
 }
 
-func (t *transaction) recordRead(span kv.Span, options kv.ReadOptions) {
+func (t *transaction) recordRead(span kvkey.Span, options kv.ReadOptions) {
 	if options.Lock != kv.NoLock {
-		options.Columns = kv.AllColumns
+		options.Columns = kvrow.AllColumns
 	}
 	t.stats.Regions |= 1 << t.store.region
 	if !options.IsUntracked {
 		t.reads = append(t.reads, read{
-			kv.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, options.Columns,
+			kvkey.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, options.Columns,
 		})
 	}
 }
@@ -155,10 +158,10 @@ func (t *transaction) AwaitDurableReads(context.Context) error { return nil }
 
 func (t *transaction) RequireRegionDurability() {}
 
-func (t *transaction) RequireExport(kv.RegionID, hlc.Timestamp) {}
+func (t *transaction) RequireExport(clusterid.RegionID, hlc.Timestamp) {}
 
 func (t *transaction) MaybeForward(key []byte) error {
-	home := kv.GetPartition(key).Home
+	home := kvkey.GetPartition(key).Home
 	if t.options.Forwardable && len(t.lockedKeys) == 0 && home != t.store.region && t.store.getHandler(home) != nil {
 		return &kv.ForwardError{Key: bytes.Clone(key)}
 	}
@@ -203,7 +206,7 @@ func (t *transaction) lockKey(ctx context.Context, key []byte, policy kv.LockPol
 	return false, err
 }
 
-func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	if err := t.meetSnapshotRequirement(ctx); err != nil {
 		return err
 	}
@@ -220,7 +223,7 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 			}
 		}
 		rows[i], _ = t.getView(options.SeeStatementWrites).Get(string(key))
-		t.recordRead(kv.Span{Start: key}, options)
+		t.recordRead(kvkey.Span{Start: key}, options)
 	}
 	return context.Cause(ctx)
 }
@@ -228,14 +231,14 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 func (*transaction) IsLatestSchemaVersion(int64) bool { return false }
 
 func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
-	var rows [1]kv.Row
-	err := t.readKeys(ctx, [][]byte{kv.SchemaVersionKey},
-		kv.ReadOptions{Columns: kv.AllColumns, SeeStatementWrites: true}, rows[:])
+	var rows [1]kvrow.Row
+	err := t.readKeys(ctx, [][]byte{kvkey.SchemaVersionKey},
+		kv.ReadOptions{Columns: kvrow.AllColumns, SeeStatementWrites: true}, rows[:])
 	version, _ := rows[0].GetInt(1)
 	return version, err
 }
 
-func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	t.store.Gets.Add(1)
 	t.store.RowsRead.Add(int64(len(keys)))
 	return t.readKeys(ctx, keys, options, rows)
@@ -282,7 +285,7 @@ func (t *transaction) scanPage(ctx context.Context, scan *kv.Scan, options kv.Re
 		return nil
 	}
 	for _, pair := range pairs {
-		var rows [1]kv.Row
+		var rows [1]kvrow.Row
 		if err := t.readKeys(ctx, [][]byte{pair.Key}, options, rows[:]); err != nil {
 			return err
 		}
@@ -293,7 +296,7 @@ func (t *transaction) scanPage(ctx context.Context, scan *kv.Scan, options kv.Re
 	return nil
 }
 
-func (t *transaction) bufferWrite(key []byte, row kv.Row, changed kv.ColumnSet) error {
+func (t *transaction) bufferWrite(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
 	if t.options.ReadOnly {
 		return pgerror.New(pgerrcode.InternalError, "write in a ReadOnly transaction")
 	}
@@ -308,7 +311,7 @@ func (t *transaction) bufferWrite(key []byte, row kv.Row, changed kv.ColumnSet) 
 	return nil
 }
 
-func (t *transaction) HasWritten(key []byte, columns kv.ColumnSet) bool {
+func (t *transaction) HasWritten(key []byte, columns kvrow.ColumnSet) bool {
 	for i, write := range t.writes {
 		if bytes.Equal(write.Key, key) && t.changedColumns[i]&columns != 0 {
 			return true
@@ -317,18 +320,18 @@ func (t *transaction) HasWritten(key []byte, columns kv.ColumnSet) bool {
 	return false
 }
 
-func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
+func (t *transaction) Put(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
 	t.store.Puts.Add(1)
 	return t.bufferWrite(key, row, changed)
 }
 
 func (t *transaction) Delete(key []byte) error {
 	t.store.Deletes.Add(1)
-	return t.bufferWrite(key, nil, kv.AllColumns)
+	return t.bufferWrite(key, nil, kvrow.AllColumns)
 }
 
 // evaluateConditions reports whether all conditions hold, and whether all their fields are integers.
-func evaluateConditions(row kv.Row, conditions []kv.Condition) (holds, isDefined bool) {
+func evaluateConditions(row kvrow.Row, conditions []kv.Condition) (holds, isDefined bool) {
 	holds = true
 	for _, condition := range conditions {
 		sum := new(big.Int)
@@ -351,10 +354,10 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	}
 	t.store.Adds.Add(1)
 	escrow.Row = nil
-	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome {
+	if kvkey.GetPartition(escrow.Key).Home == clusterid.GlobalHome {
 		return kv.EscrowInapplicable, nil
 	}
-	var rows [1]kv.Row
+	var rows [1]kvrow.Row
 	err := t.readKeys(ctx, [][]byte{escrow.Key}, kv.ReadOptions{Lock: kv.LockWait, SeeStatementWrites: true}, rows[:])
 	if err != nil || rows[0] == nil {
 		return kv.EscrowNoRow, err
@@ -369,7 +372,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 		escrow.Row = rows[0]
 		return kv.EscrowViolated, nil
 	}
-	updated := kv.ApplyDelta(nil, rows[0], escrow.Delta)
+	updated := kvrow.ApplyDelta(nil, rows[0], escrow.Delta)
 	for i := range escrow.Thresholds {
 		wasTrue, isDefined := evaluateConditions(rows[0], escrow.Thresholds[i:i+1])
 		if isTrue, _ := evaluateConditions(updated, escrow.Thresholds[i:i+1]); !isDefined || isTrue != wasTrue {
@@ -381,7 +384,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 			return kv.EscrowInapplicable, nil
 		}
 	}
-	var changed kv.ColumnSet
+	var changed kvrow.ColumnSet
 	for fields := escrow.Delta.Fields(); fields.Next(); {
 		changed |= fields.Column.Set()
 	}

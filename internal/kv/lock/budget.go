@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // A cross-region exact lock may delay one local request or hold, since refusing it to spare a single other
@@ -53,18 +53,20 @@ func (b *budget) recordDelay(waiter *Waiter, holder *Owner, now hlc.Timestamp) {
 }
 
 // isHot reports whether the row at key has frequent holds on one of columns.
-func (t *Table) isHot(key []byte, columns kv.ColumnSet, now hlc.Timestamp) bool {
+func (t *Table) isHot(key []byte, columns kvrow.ColumnSet, now hlc.Timestamp) bool {
 	return t.CountDeltas != nil && t.CountDeltas(key, columns, now.Add(-activityWindow)) >= minSignificantCount
 }
 
 // IsRowHot reports whether the row at key has frequent holds.
-func (t *Table) IsRowHot(key []byte, now hlc.Timestamp) bool { return t.isHot(key, kv.AllColumns, now) }
+func (t *Table) IsRowHot(key []byte, now hlc.Timestamp) bool {
+	return t.isHot(key, kvrow.AllColumns, now)
+}
 
 // isHotPastBudget reports whether a refusable request of owner for mode on key is refused at once.
 func (t *Table) isHotPastBudget(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) bool {
 	excluded := mode.Shared
 	if mode.IsExclusive {
-		excluded = kv.AllColumns
+		excluded = kvrow.AllColumns
 	}
 	return t.budget.isExceeded() && t.isHot(key, excluded, now) && !t.isOnlyUser(owner, key, now)
 }

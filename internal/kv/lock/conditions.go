@@ -3,18 +3,19 @@ package lock
 import (
 	"slices"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // IsSatisfiedBy reports whether requested would be granted on row if there were no other holds.
-func IsSatisfiedBy(requested *protocol.Hold, row kv.Row) bool {
+func IsSatisfiedBy(requested *protocol.Hold, row kvrow.Row) bool {
 	bounds := escrowBounds{committed: row, others: &escrowState{}, requested: intervals{}.widen(requested.Total)}
 	return bounds.decide(requested) == protocol.OK
 }
 
 // AdmitsEqualHolds reports whether requested would be granted on row beside otherCount holds of the same delta.
-func AdmitsEqualHolds(requested *protocol.Hold, row kv.Row, otherCount int64) bool {
+func AdmitsEqualHolds(requested *protocol.Hold, row kvrow.Row, otherCount int64) bool {
 	changes := make(intervals, 0, 4).widen(requested.Total)
 	others := append(make(intervals, 0, 4), changes...)
 	for i, change := range others {
@@ -29,7 +30,7 @@ func AdmitsEqualHolds(requested *protocol.Hold, row kv.Row, otherCount int64) bo
 
 // WouldGrantOn reports whether write, which owner has just been granted, would also be granted on
 // olderRow, with or without each of uncertain. Any of the other holds may yet commit below olderRow too.
-func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Row, uncertain []kv.ChangeBound) bool {
+func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kvrow.Row, uncertain []kvrow.ChangeBound) bool {
 	row := t.findRow(write.Key)
 	own := row.findHold(owner).escrow
 	row.escrow.count(own, -1)
@@ -48,10 +49,10 @@ func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Ro
 
 // CheckConditions returns NoRow or Violated if that is the answer to an update of key in every outcome of the
 // row's holds, so that the update needs no lock (S11). Otherwise it returns OK. committed is as for AcquireEscrow.
-func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold, committed kv.Row) protocol.Status {
+func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold, committed kvrow.Row) protocol.Status {
 	row := t.findRow(key)
 	// An exclusive lock may stand for a replacement that is undecided or not yet settled.
-	isInLockedSpan := t.isSpanHeldAgainst(owner, kv.Span{Start: key}, Mode{IsExclusive: true}, &scope{})
+	isInLockedSpan := t.isSpanHeldAgainst(owner, kvkey.Span{Start: key}, Mode{IsExclusive: true}, &scope{})
 	if isInLockedSpan || row.hasExclusiveHold(row.findHold(owner)) {
 		return protocol.OK
 	}

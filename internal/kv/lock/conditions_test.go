@@ -6,6 +6,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // conditionTable has one row, whose columns 1 to 3 are 5.
@@ -16,10 +18,10 @@ type conditionTable struct {
 
 var (
 	conditionKey = []byte("key")
-	conditionRow = kv.NewRow(nil).AppendInt(1, 5).AppendInt(2, 5).AppendInt(3, 5)
+	conditionRow = kvrow.NewRow(nil).AppendInt(1, 5).AppendInt(2, 5).AppendInt(3, 5)
 )
 
-func requireAtLeast(column kv.ColumnID, minimum int64) []kv.Condition {
+func requireAtLeast(column kvrow.ColumnID, minimum int64) []kv.Condition {
 	return []kv.Condition{{Terms: []kv.Term{{Column: column, Coefficient: 1}}, Minimum: minimum}}
 }
 
@@ -27,7 +29,7 @@ func (c *conditionTable) createOwner() *Owner {
 	return c.locks.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(c.locks.CountOwners())}, 1)
 }
 
-func (c *conditionTable) expectStatus(expected protocol.Status, delta kv.Row, guards []kv.Condition) {
+func (c *conditionTable) expectStatus(expected protocol.Status, delta kvrow.Row, guards []kv.Condition) {
 	c.Helper()
 	added, assigned := delta.GetDeltaColumns()
 	write := &protocol.Write{
@@ -47,7 +49,7 @@ func (c *conditionTable) expectGuardFalse(expected bool, guards []kv.Condition) 
 	}
 }
 
-func newIncrement() kv.Row { return kv.NewRow(nil).AppendInt(1, 1) }
+func newIncrement() kvrow.Row { return kvrow.NewRow(nil).AppendInt(1, 1) }
 
 func TestS11NoHoldComputesWithAColumnThatAnotherAssigns(t *testing.T) {
 	c := &conditionTable{T: t}
@@ -70,7 +72,7 @@ func TestS11GuardOfALockIsFalseOnlyInEveryOutcome(t *testing.T) {
 	c.expectGuardFalse(true, requireAtLeast(1, 7))
 	c.expectGuardFalse(false, requireAtLeast(3, 7))
 
-	for _, span := range []kv.Span{{Start: conditionKey}, {Start: []byte("a"), End: []byte("z")}} {
+	for _, span := range []kvkey.Span{{Start: conditionKey}, {Start: []byte("a"), End: []byte("z")}} {
 		c := &conditionTable{T: t}
 		c.locks.Acquire(c.createOwner(), span, Mode{IsExclusive: true})
 		c.expectGuardFalse(false, requireAtLeast(1, 6))

@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // MaxEscrowMagnitude bounds every value, sum and Condition.Minimum that escrow computes with, so
@@ -16,7 +18,7 @@ const MaxEscrowMagnitude = 1 << 61
 
 // interval bounds the change of one column over all outcomes: low <= 0 <= high.
 type interval struct {
-	column    kv.ColumnID
+	column    kvrow.ColumnID
 	low, high int64
 	// effective is the part of the change that the committed row already has.
 	effective int64
@@ -24,7 +26,7 @@ type interval struct {
 
 type intervals []interval
 
-func (s intervals) get(column kv.ColumnID) interval {
+func (s intervals) get(column kvrow.ColumnID) interval {
 	for _, candidate := range s {
 		if candidate.column == column {
 			return candidate
@@ -44,7 +46,7 @@ func (s intervals) set(replacement interval) intervals {
 }
 
 // widen extends s in place to include delta.
-func (s intervals) widen(delta kv.Row) intervals {
+func (s intervals) widen(delta kvrow.Row) intervals {
 	for fields := delta.Fields(); fields.NextIncrement(); {
 		bounds := s.get(fields.Column)
 		s = s.set(interval{fields.Column, min(bounds.low, fields.Int), max(bounds.high, fields.Int), bounds.effective})
@@ -52,7 +54,7 @@ func (s intervals) widen(delta kv.Row) intervals {
 	return s
 }
 
-func (s intervals) addEffective(column kv.ColumnID, change int64) intervals {
+func (s intervals) addEffective(column kvrow.ColumnID, change int64) intervals {
 	bounds := s.get(column)
 	bounds.effective += change
 	return s.set(bounds)
@@ -73,7 +75,7 @@ func (s intervals) getRange(terms []kv.Term) (lowest, highest int64) {
 type escrowHold struct {
 	changes    intervals
 	conditions []kv.Condition
-	assigned   kv.ColumnSet
+	assigned   kvrow.ColumnSet
 	// The arrays spare a typical hold further allocations.
 	changesArray    [2]interval
 	conditionsArray [3]kv.Condition
@@ -89,8 +91,8 @@ type escrowState struct {
 	forms   []linearForm
 	// assignedCounts counts the holds that assign each set of columns. operands covers every column that a
 	// request has added to or named in a condition while the row has had locks. No new hold assigns one.
-	assignedCounts map[kv.ColumnSet]int64
-	operands       kv.ColumnSet
+	assignedCounts map[kvrow.ColumnSet]int64
+	operands       kvrow.ColumnSet
 
 	changesArray     [2]interval
 	formsArray       [3]linearForm
@@ -141,9 +143,9 @@ func (s *escrowState) count(held *escrowHold, sign int64) {
 	}
 }
 
-func (s *escrowState) countAssigned(columns kv.ColumnSet, sign int64) {
+func (s *escrowState) countAssigned(columns kvrow.ColumnSet, sign int64) {
 	if s.assignedCounts == nil {
-		s.assignedCounts = map[kv.ColumnSet]int64{}
+		s.assignedCounts = map[kvrow.ColumnSet]int64{}
 	}
 	s.assignedCounts[columns] += sign
 	if s.assignedCounts[columns] == 0 {
@@ -152,7 +154,7 @@ func (s *escrowState) countAssigned(columns kv.ColumnSet, sign int64) {
 }
 
 // assignsAny reports whether a hold assigns one of columns, whose value then has no bounds.
-func (s *escrowState) assignsAny(columns kv.ColumnSet) bool {
+func (s *escrowState) assignsAny(columns kvrow.ColumnSet) bool {
 	for assigned := range s.assignedCounts {
 		if assigned&columns != 0 {
 			return true
@@ -190,19 +192,19 @@ func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
 }
 
 // findRelatedColumns returns operands, and the columns that share a condition of a hold with one of them.
-func (s *escrowState) findRelatedColumns(operands kv.ColumnSet) kv.ColumnSet {
-	operands &^= kv.Existence
+func (s *escrowState) findRelatedColumns(operands kvrow.ColumnSet) kvrow.ColumnSet {
+	operands &^= kvrow.Existence
 	related := operands
 	for _, form := range s.forms {
 		if columns := protocol.GetConditionColumns([]kv.Condition{{Terms: form.terms}}); columns&operands != 0 {
 			related |= columns
 		}
 	}
-	return related &^ kv.Existence
+	return related &^ kvrow.Existence
 }
 
 // getColumns returns the columns that the hold, which may be nil, changes or has conditions on.
-func (h *escrowHold) getColumns() kv.ColumnSet {
+func (h *escrowHold) getColumns() kvrow.ColumnSet {
 	if h == nil {
 		return 0
 	}
@@ -257,13 +259,13 @@ func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 
 // isPreceded reports whether another owner's lock on the row of own, or on a span around it, excludes mode.
 func (t *Table) isPreceded(own *hold, mode Mode) bool {
-	return own.row.isHeldAgainst(own, mode) || t.isSpanHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode, &scope{})
+	return own.row.isHeldAgainst(own, mode) || t.isSpanHeldAgainst(own.owner, kvkey.Span{Start: own.row.key}, mode, &scope{})
 }
 
 // AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
 // has reported. It may include those of other holds that are not yet released: counting them twice
 // only widens the bounds. The status is OK, NoRow, Inapplicable, Violated, or Blocked with a conflict.
-func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.Row) (protocol.Status, *Conflict) {
+func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kvrow.Row) (protocol.Status, *Conflict) {
 	row := t.findRow(write.Key)
 	own := row.findHold(owner)
 	mode := Mode{Changed: write.Changed, IsGlobalTxn: owner.isGlobalTxn && own == nil}
@@ -321,7 +323,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 
 // escrowBounds is the range of values that one request can meet.
 type escrowBounds struct {
-	committed kv.Row
+	committed kvrow.Row
 	others    *escrowState
 	requested intervals
 }

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // testHold changes column 1 by delta if sign*value >= minimum.
@@ -27,9 +28,9 @@ func drawHold(random *rand.Rand, owner *Owner) testHold {
 }
 
 func (h testHold) newWrite() *protocol.Write {
-	delta := kv.NewRow(nil).AppendInt(1, h.delta)
+	delta := kvrow.NewRow(nil).AppendInt(1, h.delta)
 	guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: h.sign}}, Minimum: h.minimum}
-	return &protocol.Write{Key: []byte("key"), Kind: protocol.Add, Changed: kv.ColumnID(1).Set(), Value: delta,
+	return &protocol.Write{Key: []byte("key"), Kind: protocol.Add, Changed: kvrow.ColumnID(1).Set(), Value: delta,
 		Hold: &protocol.Hold{Total: delta, Guards: []kv.Condition{guard}}}
 }
 
@@ -80,7 +81,7 @@ func TestS11MatchesEnumerationOfOutcomes(t *testing.T) {
 		}
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(step)}, 0)
 		request := drawHold(random, owner)
-		status, _ := table.AcquireEscrow(owner, request.newWrite(), kv.NewRow(nil).AppendInt(1, value))
+		status, _ := table.AcquireEscrow(owner, request.newWrite(), kvrow.NewRow(nil).AppendInt(1, value))
 		if expected := decideNaively(value, append(slices.Clip(holds), request)); status != expected {
 			t.Fatalf("value %d, holds %+v, request %+v: got status %d, expected %d", value, holds, request, status, expected)
 		}
@@ -96,7 +97,7 @@ func TestS11MatchesEnumerationOfOutcomes(t *testing.T) {
 func TestEscrowLeavesNullAndHugeValuesToTheExclusivePath(t *testing.T) {
 	var table Table
 	request := testHold{table.GetOrCreateOwner(protocol.TxnID{}, 0), 1, 1, 0}
-	for _, row := range []kv.Row{kv.NewRow(nil), kv.NewRow(nil).AppendInt(1, 1<<63-1)} {
+	for _, row := range []kvrow.Row{kvrow.NewRow(nil), kvrow.NewRow(nil).AppendInt(1, 1<<63-1)} {
 		if status, _ := table.AcquireEscrow(request.owner, request.newWrite(), row); status != protocol.Inapplicable {
 			t.Errorf("row %v: got status %d", row, status)
 		}
@@ -111,7 +112,7 @@ func BenchmarkEscrow(b *testing.B) {
 
 func grantAndRelease(b *testing.B, holdCount hlc.Timestamp) {
 	var table Table
-	row, write := kv.NewRow(nil).AppendInt(1, 1<<40), testHold{nil, -1, 1, 1}.newWrite()
+	row, write := kvrow.NewRow(nil).AppendInt(1, 1<<40), testHold{nil, -1, 1, 1}.newWrite()
 	for step := hlc.Timestamp(0); b.Loop(); step++ {
 		table.AcquireEscrow(table.GetOrCreateOwner(protocol.TxnID{Start: step}, 0), write, row)
 		if oldest := table.FindOwner(protocol.TxnID{Start: step - holdCount}); oldest != nil {

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // The escrow holds of a global transaction, global holds for short, last for hundreds of milliseconds, and
@@ -152,7 +153,7 @@ func (o *Owner) HasPreceded() bool { return len(o.precededKeys) > 0 }
 func (o *Owner) GetFirstPrecededKey() []byte { return o.precededKeys[0] }
 
 // HasPrecededIn is HasPreceded for the rows of span, which can change although they are locked.
-func (o *Owner) HasPrecededIn(span kv.Span) bool {
+func (o *Owner) HasPrecededIn(span kvkey.Span) bool {
 	return slices.ContainsFunc(o.precededKeys, span.Contains)
 }
 
@@ -170,7 +171,7 @@ func (t *Table) RecordHoldCommits(writes []protocol.Write, commitTimestamp hlc.T
 
 // HasHoldCommitAbove reports whether a hold commits above timestamp on a row of span on which owner has preceded holds.
 // Unlike the row's versions, that record outlasts a flush.
-func (t *Table) HasHoldCommitAbove(owner *Owner, span kv.Span, timestamp hlc.Timestamp) bool {
+func (t *Table) HasHoldCommitAbove(owner *Owner, span kvkey.Span, timestamp hlc.Timestamp) bool {
 	return slices.ContainsFunc(owner.precededKeys, func(key []byte) bool {
 		return span.Contains(key) && t.findRow(key).lastHoldCommit > timestamp
 	})

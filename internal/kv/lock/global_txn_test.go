@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // grantGlobalHolds returns those of six random requests that a row with value can grant.
@@ -14,7 +14,7 @@ func grantGlobalHolds(table *Table, random *rand.Rand, value int64) (holds []tes
 	for index := range 6 {
 		request := drawHold(random, table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(1 + index)}, 0))
 		table.SetGlobalTxn(request.owner, true)
-		if status, _ := table.AcquireEscrow(request.owner, request.newWrite(), kv.NewRow(nil).AppendInt(1, value)); status == protocol.OK {
+		if status, _ := table.AcquireEscrow(request.owner, request.newWrite(), kvrow.NewRow(nil).AppendInt(1, value)); status == protocol.OK {
 			holds = append(holds, request)
 		}
 	}
@@ -28,7 +28,7 @@ func TestS16ReplacementMatchesEnumerationOfOutcomes(t *testing.T) {
 		var table Table
 		holds, replacement := grantGlobalHolds(&table, random, 8), random.Int64N(20)
 		writer := table.GetOrCreateOwner(protocol.TxnID{}, 0)
-		write := &protocol.Write{Key: []byte("key"), Value: kv.NewRow(nil).AppendInt(1, replacement)}
+		write := &protocol.Write{Key: []byte("key"), Value: kvrow.NewRow(nil).AppendInt(1, replacement)}
 		if table.AcquirePreceding(writer, write.Key, func() bool { return true }) != nil {
 			t.Fatalf("the lock waits for the global holds %+v", holds)
 		}
@@ -62,7 +62,7 @@ func TestS16EffectiveHoldsCountAsUndecided(t *testing.T) {
 		if table.AcquirePreceding(request.owner, []byte("key"), func() bool { return true }) == nil {
 			t.Fatal("a lock preceded an effective hold")
 		}
-		status, _ := table.AcquireEscrow(request.owner, request.newWrite(), kv.NewRow(nil).AppendInt(1, value))
+		status, _ := table.AcquireEscrow(request.owner, request.newWrite(), kvrow.NewRow(nil).AppendInt(1, value))
 		if expected := decideNaively(settledValue, append(holds, request)); status != expected {
 			t.Fatalf("holds %+v, request %+v: got status %d, expected %d", holds, request, status, expected)
 		}

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // maxKeySetSize bounds the memory of a keySet to about 80 MB.
@@ -32,9 +32,9 @@ func (s *keySet) hasPrefixOf(key []byte) bool {
 	})
 }
 
-// AcquireParts locks parts, which are points or results of kv.PrefixSpan. The keys between them stay free for
+// AcquireParts locks parts, which are points or results of kvkey.PrefixSpan. The keys between them stay free for
 // requests for single rows.
-func (t *Table) AcquireParts(owner *Owner, parts []kv.Span, mode Mode) *Conflict {
+func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode) *Conflict {
 	if owner.keySets == nil {
 		owner.keySets = map[Mode]*keySet{}
 	}
@@ -45,7 +45,7 @@ func (t *Table) AcquireParts(owner *Owner, parts []kv.Span, mode Mode) *Conflict
 	if len(within.keys.hashes) >= maxKeySetSize {
 		within.keys = nil
 	}
-	var cover kv.Cover
+	var cover kvkey.Cover
 	for _, part := range parts {
 		if cover.Add(part.Start); !part.IsPoint() {
 			cover.Add(part.End)
@@ -67,7 +67,7 @@ func (t *Table) AcquireParts(owner *Owner, parts []kv.Span, mode Mode) *Conflict
 	return nil
 }
 
-func (t *Table) acquireCover(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+func (t *Table) acquireCover(owner *Owner, span kvkey.Span, mode Mode, within *scope) *Conflict {
 	if within.keys == nil {
 		return t.acquireSpan(owner, span, mode, within)
 	}

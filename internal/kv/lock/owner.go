@@ -7,8 +7,8 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // Owner is a transaction's presence in one table. Its shared and exclusive locks, except those of withdrawn requests,
@@ -118,7 +118,7 @@ func (t *Table) releaseHold(released *hold) {
 // Description is one held or awaited lock, for diagnosis.
 type Description struct {
 	Txn  protocol.TxnID
-	Span kv.Span
+	Span kvkey.Span
 	Mode Mode
 	// WaitingSince is zero for a held lock.
 	WaitingSince hlc.Timestamp
@@ -129,7 +129,7 @@ func (t *Table) Describe() (descriptions []Description) {
 	for txn, owner := range t.owners {
 		for _, held := range owner.holds {
 			descriptions = append(descriptions,
-				Description{Txn: txn, Span: kv.Span{Start: held.row.key}, Mode: held.mode})
+				Description{Txn: txn, Span: kvkey.Span{Start: held.row.key}, Mode: held.mode})
 		}
 		for _, held := range owner.spans {
 			descriptions = append(descriptions, Description{Txn: txn, Span: held.span, Mode: held.mode})

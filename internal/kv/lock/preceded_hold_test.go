@@ -3,19 +3,20 @@ package lock
 import (
 	"testing"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A local commit of the delta could land between the preceding lock's read and its replacement, and be lost.
 func TestS16PrecededHoldCoversNoLocalPrepare(t *testing.T) {
 	var table Table
-	key, delta := []byte("stock"), kv.NewRow(nil).AppendInt(1, -3)
+	key, delta := []byte("stock"), kvrow.NewRow(nil).AppendInt(1, -3)
 	hold := &protocol.Hold{Total: delta}
-	write := &protocol.Write{Key: key, Kind: protocol.Add, Changed: kv.ColumnID(1).Set(), Value: delta, Hold: hold}
+	write := &protocol.Write{Key: key, Kind: protocol.Add, Changed: kvrow.ColumnID(1).Set(), Value: delta, Hold: hold}
 	buyer := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 1)
 	table.SetGlobalTxn(buyer, true)
-	table.AcquireEscrow(buyer, write, kv.NewRow(nil).AppendInt(1, 10))
+	table.AcquireEscrow(buyer, write, kvrow.NewRow(nil).AppendInt(1, 10))
 	writer := table.GetOrCreateOwner(protocol.TxnID{Start: 2}, 2)
 	conflict := table.AcquirePreceding(writer, key, func() bool { return true })
 	if conflict != nil || !table.HoldsEscrow(buyer, write) {
@@ -34,13 +35,13 @@ func TestS16PrecededHoldCoversNoLocalPrepare(t *testing.T) {
 
 // A local commit of the replacement could land below the commit timestamp of the reader.
 func TestS16UpgradedHoldWaitsForPrecedingSharedLock(t *testing.T) {
-	key, delta, columns := []byte("stock"), kv.NewRow(nil).AppendInt(1, -3), kv.ColumnID(1).Set()
-	point := kv.Span{Start: key}
+	key, delta, columns := []byte("stock"), kvrow.NewRow(nil).AppendInt(1, -3), kvrow.ColumnID(1).Set()
+	point := kvkey.Span{Start: key}
 	write := &protocol.Write{Key: key, Kind: protocol.Add, Changed: columns, Value: delta, Hold: &protocol.Hold{Total: delta}}
-	for name, readSpan := range map[string]kv.Span{"row": point, "span": {Start: []byte("a"), End: []byte("z")}} {
+	for name, readSpan := range map[string]kvkey.Span{"row": point, "span": {Start: []byte("a"), End: []byte("z")}} {
 		var table Table
 		buyer := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 1)
-		table.AcquireEscrow(buyer, write, kv.NewRow(nil).AppendInt(1, 10))
+		table.AcquireEscrow(buyer, write, kvrow.NewRow(nil).AppendInt(1, 10))
 		table.SetGlobalTxn(buyer, true)
 		reader := table.GetOrCreateOwner(protocol.TxnID{Start: 2}, 2)
 		if table.Acquire(reader, readSpan, Mode{Shared: columns, IsPreceding: true}) != nil ||

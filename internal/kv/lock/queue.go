@@ -9,6 +9,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 const (
@@ -72,7 +74,7 @@ func (q *queue) remove(waiter *Waiter) {
 // request is what an owner asks of one queue.
 type request struct {
 	owner *Owner
-	span  kv.Span
+	span  kvkey.Span
 	mode  Mode
 	// scope is set only in Table.spanQueue.
 	scope scope
@@ -81,11 +83,11 @@ type request struct {
 	tier          tier
 	class         class
 	// grantableDelta is the change of a hold that S11 admits. A starving hold stops only those.
-	grantableDelta kv.Row
+	grantableDelta kvrow.Row
 }
 
 // newRequest returns a request of owner. isUpgrade says whether owner already has a lock in span.
-func newRequest(owner *Owner, span kv.Span, mode Mode, isUpgrade bool) request {
+func newRequest(owner *Owner, span kvkey.Span, mode Mode, isUpgrade bool) request {
 	created := request{
 		owner: owner, span: span, mode: mode, isCrossRegion: owner.isGlobalTxn, tier: tierDefault, class: owner.classifyRequest(mode),
 	}
@@ -102,17 +104,17 @@ type Conflict struct {
 	// queue is nil if the request is refused at once.
 	queue *queue
 	// span and scope are unset if queue belongs to a row.
-	span  kv.Span
+	span  kvkey.Span
 	scope scope
 	mode  Mode
 	// awaitsEscrow is set if the answer depends on the outcomes of other escrow holds.
 	awaitsEscrow bool
 	// ignoredColumns are those whose holds cannot affect that answer.
-	ignoredColumns kv.ColumnSet
+	ignoredColumns kvrow.ColumnSet
 	// doubtfulForms are the sums that are too low for the request in some of those outcomes.
 	doubtfulForms [][]kv.Term
 	// grantableDelta is as in request.
-	grantableDelta kv.Row
+	grantableDelta kvrow.Row
 }
 
 func (t *Table) newBlockedRequest(owner *Owner, conflict *Conflict) request {
@@ -138,7 +140,7 @@ type Waiter struct {
 
 	request
 	awaitsEscrow   bool
-	ignoredColumns kv.ColumnSet
+	ignoredColumns kvrow.ColumnSet
 	doubtfulForms  [][]kv.Term
 	continuation   Continuation
 	// queue is nil unless the waiter is parked.
@@ -251,7 +253,7 @@ func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 }
 
 // SampleWaiters returns the number of waiters, and the keys of the one at fraction, in [0, 1), of that number.
-func (t *Table) SampleWaiters(fraction float64) (count int, awaited kv.Span) {
+func (t *Table) SampleWaiters(fraction float64) (count int, awaited kvkey.Span) {
 	for _, q := range t.contended {
 		count += len(q.waiters)
 	}
@@ -262,7 +264,7 @@ func (t *Table) SampleWaiters(fraction float64) (count int, awaited kv.Span) {
 		}
 		index -= len(q.waiters)
 	}
-	return 0, kv.Span{}
+	return 0, kvkey.Span{}
 }
 
 // HasResumable reports whether TakeResumable or TakeVictims has work to do.

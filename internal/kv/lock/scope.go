@@ -4,6 +4,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Rows is what a Table needs to know of its group's rows, if a lock has a scope.
@@ -13,7 +15,7 @@ type Rows interface {
 	MayMatchUnsettled(predicate kv.Predicate, key []byte, now hlc.Timestamp, pending kv.RowRange,
 		replacements []protocol.Write) bool
 	// MayRunChange reports whether run may have a key in span.
-	MayRunChange(run *protocol.Run, span kv.Span) bool
+	MayRunChange(run *protocol.Run, span kvkey.Span) bool
 }
 
 // scope narrows a lock or a request to a part of its span. The zero value is the whole span.
@@ -34,9 +36,9 @@ func (s *scope) hasSameRows(other *scope) bool {
 // rowChange is the part of a protocol.Write that outlasts its request. The zero value changes nothing.
 type rowChange struct {
 	kind    protocol.WriteKind
-	changed kv.ColumnSet
+	changed kvrow.ColumnSet
 	// value is Hold.Total for a delta.
-	value kv.Row
+	value kvrow.Row
 }
 
 func newRowChange(write *protocol.Write) rowChange {
@@ -66,7 +68,7 @@ func (t *Table) mayMatch(predicate kv.Predicate, key []byte, added rowChange, no
 	}
 	if row != nil && row.escrow != nil {
 		for _, change := range row.escrow.changes {
-			deltas.AddBound(kv.ChangeBound{Column: change.column, Low: change.low, High: change.high})
+			deltas.AddBound(kvrow.ChangeBound{Column: change.column, Low: change.low, High: change.high})
 		}
 		for assigned := range row.escrow.assignedCounts {
 			deltas.Unknown |= assigned
@@ -76,13 +78,13 @@ func (t *Table) mayMatch(predicate kv.Predicate, key []byte, added rowChange, no
 }
 
 // sharesRow reports whether r may need a row in otherScope of otherSpan, which overlaps r.span.
-func (t *Table) sharesRow(r *request, otherSpan kv.Span, otherScope *scope) bool {
+func (t *Table) sharesRow(r *request, otherSpan kvkey.Span, otherScope *scope) bool {
 	now := r.owner.LastRequestAt
 	return t.mayInclude(otherScope, r.span, r.scope.change, now) && t.mayInclude(&r.scope, otherSpan, otherScope.change, now)
 }
 
 // mayInclude reports whether s may include a row of span. If span is a point, change may be written to it.
-func (t *Table) mayInclude(s *scope, span kv.Span, change rowChange, now hlc.Timestamp) bool {
+func (t *Table) mayInclude(s *scope, span kvkey.Span, change rowChange, now hlc.Timestamp) bool {
 	switch {
 	case s.run != nil:
 		return t.Rows.MayRunChange(s.run, span)
@@ -95,7 +97,7 @@ func (t *Table) mayInclude(s *scope, span kv.Span, change rowChange, now hlc.Tim
 }
 
 // AcquireMatching is Acquire for the rows of span that may match predicate, before or after a write (S30).
-func (t *Table) AcquireMatching(owner *Owner, span kv.Span, mode Mode, predicate kv.Predicate) *Conflict {
+func (t *Table) AcquireMatching(owner *Owner, span kvkey.Span, mode Mode, predicate kv.Predicate) *Conflict {
 	if span.IsPoint() {
 		return t.acquireRow(owner, span.Start, mode)
 	}

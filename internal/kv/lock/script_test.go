@@ -14,6 +14,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output in testdata/")
@@ -75,7 +77,7 @@ func (s *script) commit(owner *Owner) {
 	s.table.Release(owner, protocol.NotReady)
 }
 
-func (s *script) countDeltas(key []byte, _ kv.ColumnSet, after hlc.Timestamp) int {
+func (s *script) countDeltas(key []byte, _ kvrow.ColumnSet, after hlc.Timestamp) int {
 	earlierCount, _ := slices.BinarySearch(s.deltas[string(key)], after+1)
 	return len(s.deltas[string(key)]) - earlierCount
 }
@@ -216,16 +218,16 @@ func (r *scriptRequest) acquire(owner *Owner) *Conflict {
 }
 
 func (r *scriptRequest) acquireSpan(owner *Owner, keys string) *Conflict {
-	const column kv.ColumnID = 1
-	span := kv.Span{Start: []byte(keys)}
+	const column kvrow.ColumnID = 1
+	span := kvkey.Span{Start: []byte(keys)}
 	if start, end, isSpan := strings.Cut(keys, "-"); isSpan {
-		span = kv.Span{Start: []byte(start), End: []byte(end)}
+		span = kvkey.Span{Start: []byte(start), End: []byte(end)}
 	}
 	switch r.verb {
 	case "hold":
-		delta := kv.NewRow(nil).AppendInt(column, -1)
+		delta := kvrow.NewRow(nil).AppendInt(column, -1)
 		if slices.Contains(r.options, "restocks") {
-			delta = kv.NewRow(nil).AppendInt(column, 1)
+			delta = kvrow.NewRow(nil).AppendInt(column, 1)
 		}
 		write := &protocol.Write{
 			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta,
@@ -234,7 +236,7 @@ func (r *scriptRequest) acquireSpan(owner *Owner, keys string) *Conflict {
 		if slices.Contains(r.options, "needs-all") {
 			write.Hold.Guards = []kv.Condition{{Terms: []kv.Term{{Column: column, Coefficient: 1}}, Minimum: 100}}
 		}
-		_, conflict := r.table.AcquireEscrow(owner, write, kv.NewRow(nil).AppendInt(column, 100))
+		_, conflict := r.table.AcquireEscrow(owner, write, kvrow.NewRow(nil).AppendInt(column, 100))
 		return conflict
 	case "precede":
 		return r.table.AcquirePreceding(owner, span.Start, func() bool { return true })

@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"math/rand/v2"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // spanLock is a lock on a span, and a node of a spanTree.
 type spanLock struct {
 	owner *Owner
-	span  kv.Span
+	span  kvkey.Span
 	mode  Mode
 	// requestedMode differs from mode if the lock precedes global holds.
 	requestedMode Mode
@@ -34,7 +34,7 @@ type spanTree struct {
 
 // grantSpan extends an overlapping lock of the same owner and mode, if there is one. A bulk transaction with
 // scattered keys asks for thousands of spans that each cover most of an index.
-func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode, within *scope) {
+func (t *Table) grantSpan(owner *Owner, span kvkey.Span, mode Mode, within *scope) {
 	if span.IsEmpty() {
 		return
 	}
@@ -50,7 +50,7 @@ func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode, within *scope) 
 	t.spans.insert(granted)
 }
 
-func (n *spanLock) extend(span kv.Span) {
+func (n *spanLock) extend(span kvkey.Span) {
 	if bytes.Compare(span.Start, n.span.Start) < 0 {
 		n.span.Start = span.Start
 	}
@@ -60,7 +60,7 @@ func (n *spanLock) extend(span kv.Span) {
 }
 
 // findOwnLock returns a lock that overlaps span and that owner has requested with mode and within, or nil.
-func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode, within *scope) *spanLock {
+func (t *spanTree) findOwnLock(owner *Owner, span kvkey.Span, mode Mode, within *scope) *spanLock {
 	if len(owner.spans) == 0 {
 		return nil
 	}
@@ -71,13 +71,13 @@ func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode, within *sc
 
 // getUncheckedParts returns the parts of span, in order, whose row locks may conflict with mode. Either may be empty.
 // A span lock has excluded every conflicting row lock since its grant, except holds that its owner precedes (S16).
-func (t *spanTree) getUncheckedParts(owner *Owner, span kv.Span, mode Mode, within *scope) [2]kv.Span {
+func (t *spanTree) getUncheckedParts(owner *Owner, span kvkey.Span, mode Mode, within *scope) [2]kvkey.Span {
 	held := t.findOwnLock(owner, span, mode, within)
 	if held == nil || mode.IsPreceding || owner.HasPreceded() {
-		return [2]kv.Span{span}
+		return [2]kvkey.Span{span}
 	}
 	before, _, after := span.Cut(held.span)
-	return [2]kv.Span{before, after}
+	return [2]kvkey.Span{before, after}
 }
 
 func (t *spanTree) insert(added *spanLock) {
@@ -95,7 +95,7 @@ func (t *Table) conflictsWithSpan(r *request, held *spanLock) bool {
 }
 
 // isSpanHeldAgainst reports whether a span lock of another owner excludes mode from span.
-func (t *Table) isSpanHeldAgainst(owner *Owner, span kv.Span, mode Mode, within *scope) bool {
+func (t *Table) isSpanHeldAgainst(owner *Owner, span kvkey.Span, mode Mode, within *scope) bool {
 	if t.spans.root == nil {
 		return false
 	}
@@ -103,7 +103,7 @@ func (t *Table) isSpanHeldAgainst(owner *Owner, span kv.Span, mode Mode, within 
 	return t.spans.root.find(span, func(held *spanLock) bool { return t.conflictsWithSpan(&asked, held) }) != nil
 }
 
-func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode, within *scope) request {
+func (t *Table) newSpanRequest(owner *Owner, span kvkey.Span, mode Mode, within *scope) request {
 	isUpgrade := span.IsPoint() && t.findRow(span.Start).findHold(owner) != nil
 	if !isUpgrade && len(owner.spans) > 0 {
 		isUpgrade = t.spans.root.find(span, func(held *spanLock) bool { return held.owner == owner }) != nil
@@ -114,7 +114,7 @@ func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode, within *sc
 }
 
 // findSpanConflict returns what, among span locks and their waiters, keeps owner from adding mode to span.
-func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+func (t *Table) findSpanConflict(owner *Owner, span kvkey.Span, mode Mode, within *scope) *Conflict {
 	if t.spans.root == nil && len(t.spanQueue.waiters) == 0 {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode, within *
 }
 
 // find returns a lock of the subtree that overlaps span and satisfies matches.
-func (n *spanLock) find(span kv.Span, matches func(*spanLock) bool) *spanLock {
+func (n *spanLock) find(span kvkey.Span, matches func(*spanLock) bool) *spanLock {
 	for ; n != nil && bytes.Compare(span.Start, n.maxEnd) < 0; n = n.right {
 		if found := n.left.find(span, matches); found != nil {
 			return found

@@ -15,14 +15,16 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Mode is what a transaction holds on a row. Modes of one transaction accumulate.
 type Mode struct {
 	// Shared columns cannot be changed by others.
-	Shared kv.ColumnSet
+	Shared kvrow.ColumnSet
 	// Changed columns cannot be share-locked by others. An exclusive lock names them at prepare.
-	Changed kv.ColumnSet
+	Changed kvrow.ColumnSet
 	// IsExclusive excludes every other writer. A lock with Changed but without it is an escrow lock.
 	IsExclusive bool
 	// IsUpdate marks an update lock (update_lock.go).
@@ -130,7 +132,7 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 type Table struct {
 	Rows Rows
 	// CountDeltas, unless nil, returns the number of holds on columns of key that committed above after.
-	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
+	CountDeltas func(key []byte, columns kvrow.ColumnSet, after hlc.Timestamp) int
 	budget      budget
 	traffic     trafficLog
 	// alignsCommitsUntil is advanced by each preceding request that meets a lock while its owner has an exact one.
@@ -225,7 +227,7 @@ func (r *rowLock) newRequest(owner *Owner, own *hold, mode Mode) request {
 		// A hold beside a shared lock on other columns is like any other hold.
 		isUpgrade = own.mode.Shared&mode.Changed != 0
 	}
-	return newRequest(owner, kv.Span{Start: r.key}, mode, isUpgrade)
+	return newRequest(owner, kvkey.Span{Start: r.key}, mode, isUpgrade)
 }
 
 // findConflictOnRow returns what, on row, keeps owner from adding mode. row and own may be nil.
@@ -242,21 +244,21 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode, within *scope) *Conflict {
 	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(owner, key, mode, owner.LastRequestAt) {
-		return &Conflict{span: kv.Span{Start: key}, mode: mode}
+		return &Conflict{span: kvkey.Span{Start: key}, mode: mode}
 	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {
 		return conflict
 	}
-	return t.findSpanConflict(owner, kv.Span{Start: key}, mode, within)
+	return t.findSpanConflict(owner, kvkey.Span{Start: key}, mode, within)
 }
 
 // Acquire adds mode to owner's lock on span, absent keys included, or returns what prevents that.
 // The part of span before a conflicting row is locked even then, so that a wide span makes progress.
-func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
+func (t *Table) Acquire(owner *Owner, span kvkey.Span, mode Mode) *Conflict {
 	return t.AcquireMatching(owner, span, mode, "")
 }
 
-func (t *Table) acquireSpan(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+func (t *Table) acquireSpan(owner *Owner, span kvkey.Span, mode Mode, within *scope) *Conflict {
 	conflict := t.findSpanConflict(owner, span, mode, within)
 	if conflict != nil {
 		return conflict
@@ -276,7 +278,7 @@ func (t *Table) acquireSpan(owner *Owner, span kv.Span, mode Mode, within *scope
 // maybeGrantSuffix locks the part of span after its last conflicting row, if owner already has a part of span and
 // must wait again. Otherwise inserts of ascending keys could stay ahead of it for ever. A first wait leaves the
 // suffix free, so that the awaited transaction can lock higher keys without a deadlock.
-func (t *Table) maybeGrantSuffix(owner *Owner, span kv.Span, mode Mode, within *scope) {
+func (t *Table) maybeGrantSuffix(owner *Owner, span kvkey.Span, mode Mode, within *scope) {
 	if t.spans.findOwnLock(owner, span, mode, within) == nil {
 		return
 	}
@@ -287,11 +289,11 @@ func (t *Table) maybeGrantSuffix(owner *Owner, span kv.Span, mode Mode, within *
 		}
 	}
 	invariant.Assert(lastKey != nil, "the span has a conflicting row")
-	t.grantSpan(owner, kv.Span{Start: slices.Concat(lastKey, []byte{0}), End: span.End}, mode, within)
+	t.grantSpan(owner, kvkey.Span{Start: slices.Concat(lastKey, []byte{0}), End: span.End}, mode, within)
 }
 
 // findFirstRowConflict is findConflictOnRow for the rows of span, which is no point.
-func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode, within *scope) *Conflict {
+func (t *Table) findFirstRowConflict(owner *Owner, span kvkey.Span, mode Mode, within *scope) *Conflict {
 	if span.IsEmpty() {
 		return nil
 	}
@@ -306,7 +308,7 @@ func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode, with
 // findConflictInScope is findConflictOnRow for a row in the span of a request.
 func (t *Table) findConflictInScope(owner *Owner, row *rowLock, mode Mode, within *scope) *Conflict {
 	conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode)
-	if conflict == nil || !t.mayInclude(within, kv.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
+	if conflict == nil || !t.mayInclude(within, kvkey.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
 		return nil
 	}
 	return conflict
@@ -365,7 +367,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 }
 
 // listRows iterates over the row locks in span.
-func (t *Table) listRows(span kv.Span) iter.Seq[*rowLock] {
+func (t *Table) listRows(span kvkey.Span) iter.Seq[*rowLock] {
 	return func(yield func(*rowLock) bool) {
 		if span.IsPoint() {
 			if row := t.findRow(span.Start); row != nil {
@@ -385,14 +387,14 @@ func (t *Table) listRows(span kv.Span) iter.Seq[*rowLock] {
 }
 
 // IsLockedAgainst reports whether a lock of another owner prevents AcquireMatching. It disregards waiters.
-func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode, predicate kv.Predicate) bool {
+func (t *Table) IsLockedAgainst(owner *Owner, span kvkey.Span, mode Mode, predicate kv.Predicate) bool {
 	within := scope{predicate: predicate}
 	if t.isSpanHeldAgainst(owner, span, mode, &within) {
 		return true
 	}
 	for row := range t.listRows(span) {
 		isHeld := row.isHeldAgainst(row.findHold(owner), mode)
-		if isHeld && t.mayInclude(&within, kv.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
+		if isHeld && t.mayInclude(&within, kvkey.Span{Start: row.key}, rowChange{}, owner.LastRequestAt) {
 			return true
 		}
 	}
@@ -401,7 +403,7 @@ func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode, predicate
 
 // Restore grants the locks of a logged prepare without checks: a former leader made those.
 func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.Write) {
-	grant := func(span kv.Span, mode Mode) *hold {
+	grant := func(span kvkey.Span, mode Mode) *hold {
 		if !span.IsPoint() {
 			mode.IsPreceding = mode.isShared() // It may have been.
 			t.grantSpan(owner, span, mode, &scope{})

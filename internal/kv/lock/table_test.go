@@ -9,6 +9,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // TestConflictsMatchLinearSearch checks the mode counts and the interval tree against Describe.
@@ -18,7 +20,7 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 	for range 20_000 {
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(random.IntN(10))}, 0)
 		start := byte(random.IntN(60))
-		span, columns := kv.Span{Start: []byte{start}}, kv.ColumnSet(1+random.IntN(7))
+		span, columns := kvkey.Span{Start: []byte{start}}, kvrow.ColumnSet(1+random.IntN(7))
 		mode := Mode{Shared: columns}
 		switch random.IntN(6) {
 		case 0:
@@ -51,15 +53,15 @@ func TestUncontendedRowLocksAllocateNothing(t *testing.T) {
 	var table Table
 	keys := [][]byte{[]byte("a"), []byte("b"), []byte("c"), []byte("d")}
 	// An empty tree would allocate its root each time.
-	table.Acquire(table.GetOrCreateOwner(protocol.TxnID{}, 0), kv.Span{Start: keys[0]}, Mode{Shared: 1})
-	delta, stock := kv.NewRow(nil).AppendInt(1, -1), kv.NewRow(nil).AppendInt(1, 5)
+	table.Acquire(table.GetOrCreateOwner(protocol.TxnID{}, 0), kvkey.Span{Start: keys[0]}, Mode{Shared: 1})
+	delta, stock := kvrow.NewRow(nil).AppendInt(1, -1), kvrow.NewRow(nil).AppendInt(1, 5)
 	guards := []kv.Condition{{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 1}}
 	hold := &protocol.Hold{Total: delta, Guards: guards}
 	write := &protocol.Write{Key: []byte("e"), Changed: 2, Value: delta, Hold: hold}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 0)
 		for _, key := range keys {
-			if table.Acquire(owner, kv.Span{Start: key}, Mode{IsExclusive: true, Changed: 2}) != nil {
+			if table.Acquire(owner, kvkey.Span{Start: key}, Mode{IsExclusive: true, Changed: 2}) != nil {
 				t.Fatalf("the lock on %s has to wait", key)
 			}
 		}

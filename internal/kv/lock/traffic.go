@@ -4,7 +4,7 @@ import (
 	"maps"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // rowTraffic says whose holds a row has had recently.
@@ -38,7 +38,7 @@ func (t *Table) recordTraffic(owner *Owner, key []byte) {
 	if row == nil {
 		row = &rowTraffic{}
 		log.rows[string(key)] = row
-		if t.CountDeltas(key, kv.AllColumns, windowStart) == 0 { // Holds that were not recorded may be anyone's.
+		if t.CountDeltas(key, kvrow.AllColumns, windowStart) == 0 { // Holds that were not recorded may be anyone's.
 			row.processID = owner.Priority.ProcessID
 		}
 	}

@@ -1,6 +1,6 @@
 package lock
 
-import "regionsql/internal/kv"
+import "regionsql/internal/kvrow"
 
 // A SELECT ... FOR UPDATE of a row with escrow holds needs an exclusive lock only if it reads a column that
 // they change. Otherwise it takes an update lock: a shared lock on its columns that also excludes exclusive
@@ -10,13 +10,13 @@ import "regionsql/internal/kv"
 // wait for each other.
 
 // CanLockBesideHolds reports whether other owners have holds on key, of which none changes one of columns.
-func (t *Table) CanLockBesideHolds(owner *Owner, key []byte, columns kv.ColumnSet) bool {
+func (t *Table) CanLockBesideHolds(owner *Owner, key []byte, columns kvrow.ColumnSet) bool {
 	row := t.findRow(key)
 	if row == nil {
 		return false
 	}
 	own := row.findHold(owner)
-	var changed kv.ColumnSet
+	var changed kvrow.ColumnSet
 	for _, held := range row.modes {
 		if held.mode.isEscrow() && held.includesOtherThan(own) {
 			changed |= held.mode.Changed

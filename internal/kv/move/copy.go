@@ -6,8 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A copy sends its rows as inline runs, which the target's replicas later ingest as files. They pass through its log,
@@ -24,7 +25,7 @@ const (
 )
 
 // copySpans copies the rows of spans, each of which lies in one index and has no rows in the target.
-func (m *Mover) copySpans(ctx context.Context, spans []kv.Span) (err error) {
+func (m *Mover) copySpans(ctx context.Context, spans []kvkey.Span) (err error) {
 	for _, rest := range spans {
 		for !rest.IsEmpty() && err == nil {
 			if rest, err = m.copyBatch(ctx, rest); err == nil {
@@ -36,7 +37,7 @@ func (m *Mover) copySpans(ctx context.Context, spans []kv.Span) (err error) {
 }
 
 // copyBatch copies the first rows of span, and returns once the target has applied them all.
-func (m *Mover) copyBatch(ctx context.Context, span kv.Span) (rest kv.Span, err error) {
+func (m *Mover) copyBatch(ctx context.Context, span kvkey.Span) (rest kvkey.Span, err error) {
 	position, err := m.Leader.GetPosition()
 	if err != nil {
 		return span, err
@@ -57,7 +58,7 @@ func (m *Mover) copyBatch(ctx context.Context, span kv.Span) (rest kv.Span, err 
 }
 
 // readRun returns the first rows of span.
-func (m *Mover) readRun(ctx context.Context, span kv.Span) (writes []protocol.Write, rest kv.Span, err error) {
+func (m *Mover) readRun(ctx context.Context, span kvkey.Span) (writes []protocol.Write, rest kvkey.Span, err error) {
 	var builder protocol.RunBuilder
 	for !span.IsEmpty() && builder.ByteCount < runBytes {
 		page, _, err := m.Leader.ReadNewest(nil, protocol.Cursor{Span: span, Limit: maxMovePageRows})
@@ -67,7 +68,7 @@ func (m *Mover) readRun(ctx context.Context, span kv.Span) (writes []protocol.Wr
 		isSmall := page.Boundary == nil && builder.ByteCount == 0 && len(page.Pairs) < minRunRows
 		var cost time.Duration
 		for _, pair := range page.Pairs {
-			if write := (protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row}); isSmall {
+			if write := (protocol.Write{Key: pair.Key, Changed: kvrow.AllColumns, Value: pair.Row}); isSmall {
 				writes = append(writes, write)
 			} else {
 				builder.Add(&write)

@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -43,7 +44,7 @@ type SourceLeader interface {
 	Abandon()
 	GetPosition() (protocol.MovePosition, error)
 	TakeChanges(minCount int) []protocol.Write
-	TakeChangedSpans() []kv.Span
+	TakeChangedSpans() []kvkey.Span
 	DrainBulk(maxWait time.Duration) (isDrained bool)
 	Freeze(level regional.FreezeLevel) (hasPending bool)
 	HasGlobalPrepareOlderThan(age time.Duration) bool
@@ -63,7 +64,7 @@ type Mover struct {
 	// MaxOffset bounds the difference between any two clocks.
 	MaxOffset time.Duration
 	// MustPause reports whether a copy must wait before its next step in a group.
-	MustPause func(kv.GroupID) bool
+	MustPause func(clusterid.GroupID) bool
 
 	copiedRowCount  int
 	lastRunTime     time.Time
@@ -146,7 +147,7 @@ func (m *Mover) sendPositionedStep(ctx context.Context, request protocol.MoveReq
 }
 
 // PurgeGroup deletes the rows of m.Span in group, which does not own them.
-func (m *Mover) PurgeGroup(ctx context.Context, group kv.GroupID) error {
+func (m *Mover) PurgeGroup(ctx context.Context, group clusterid.GroupID) error {
 	// Once this empty step is applied, no import of an earlier try can land behind the purge.
 	if err := m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MoveImport}); err != nil {
 		return err

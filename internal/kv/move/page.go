@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -15,12 +16,12 @@ const maxMovePageRows = 1024
 // Reader reads a replica's rows, whether or not its group owns them.
 type Reader interface {
 	// ReadNewest returns the page of at most one cursor and the rows of keys, with every decided write.
-	ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error)
+	ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kvrow.Row, error)
 }
 
 // ReadPage returns the newest rows whose routing keys lie in span, index by index. resume is nil
 // or the Boundary of the previous page. A page may be empty; the last one has no Boundary.
-func ReadPage(reader Reader, span kv.Span, resume []byte) (protocol.Page, error) {
+func ReadPage(reader Reader, span kvkey.Span, resume []byte) (protocol.Page, error) {
 	remaining, err := findIndexSpan(reader, span, resume)
 	if err != nil || remaining.IsEmpty() {
 		return protocol.Page{}, err
@@ -33,7 +34,7 @@ func ReadPage(reader Reader, span kv.Span, resume []byte) (protocol.Page, error)
 }
 
 // ListIndexSpans returns the keys whose routing keys lie in span, for each index that may have rows.
-func ListIndexSpans(reader Reader, span kv.Span) (spans []kv.Span, err error) {
+func ListIndexSpans(reader Reader, span kvkey.Span) (spans []kvkey.Span, err error) {
 	for resume := []byte(nil); ; {
 		next, err := findIndexSpan(reader, span, resume)
 		if err != nil || next.IsEmpty() {
@@ -43,22 +44,22 @@ func ListIndexSpans(reader Reader, span kv.Span) (spans []kv.Span, err error) {
 	}
 }
 
-func getIndexEnd(key []byte) []byte { return kv.PrefixSpan(key[:kv.IndexPrefixLength]).End }
+func getIndexEnd(key []byte) []byte { return kvkey.PrefixSpan(key[:kvkey.IndexPrefixLength]).End }
 
 // findIndexSpan returns the first result of ListIndexSpans from the key resume on, or an empty span.
-func findIndexSpan(reader Reader, span kv.Span, resume []byte) (kv.Span, error) {
+func findIndexSpan(reader Reader, span kvkey.Span, resume []byte) (kvkey.Span, error) {
 	if resume == nil {
-		resume = make([]byte, kv.IndexPrefixLength)
-		copy(resume[:kv.KeyspacePrefixLength], span.Start)
+		resume = make([]byte, kvkey.IndexPrefixLength)
+		copy(resume[:kvkey.KeyspacePrefixLength], span.Start)
 	}
 	for {
 		// A page of one row has a boundary, in that row's index, even if the row is deleted.
-		rest := kv.Span{Start: resume, End: storage.AllKeys.End}
+		rest := kvkey.Span{Start: resume, End: storage.AllKeys.End}
 		first, _, err := reader.ReadNewest(nil, protocol.Cursor{Span: rest, Limit: 1})
-		if err != nil || first.Boundary == nil || bytes.Compare(first.Boundary[:kv.KeyspacePrefixLength], span.End) >= 0 {
-			return kv.Span{}, err
+		if err != nil || first.Boundary == nil || bytes.Compare(first.Boundary[:kvkey.KeyspacePrefixLength], span.End) >= 0 {
+			return kvkey.Span{}, err
 		}
-		remaining, _ := kv.GetIndexSpan(first.Boundary[:kv.IndexPrefixLength], span)
+		remaining, _ := kvkey.GetIndexSpan(first.Boundary[:kvkey.IndexPrefixLength], span)
 		remaining.Start = slices.MaxFunc([][]byte{remaining.Start, resume}, bytes.Compare)
 		if !remaining.IsEmpty() {
 			return remaining, nil

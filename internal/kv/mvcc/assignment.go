@@ -7,8 +7,8 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // CommitOrder is a position in the total order in which concurrent assignments apply (S17). It is the
@@ -30,7 +30,7 @@ type assignment struct {
 
 // columnAssignments holds the assignments that deltas make to one column.
 type columnAssignments struct {
-	column kv.ColumnID
+	column kvrow.ColumnID
 	// versions is sorted. Those of one transaction are in the order of its attempts.
 	versions []assignment
 }
@@ -54,13 +54,13 @@ func (c *columnAssignments) findLast(after, through hlc.Timestamp) *assignment {
 // assignmentList is sorted by column.
 type assignmentList []columnAssignments
 
-func (l assignmentList) searchColumn(column kv.ColumnID) (index int, found bool) {
-	return slices.BinarySearchFunc(l, column, func(candidate columnAssignments, column kv.ColumnID) int {
+func (l assignmentList) searchColumn(column kvrow.ColumnID) (index int, found bool) {
+	return slices.BinarySearchFunc(l, column, func(candidate columnAssignments, column kvrow.ColumnID) int {
 		return cmp.Compare(candidate.column, column)
 	})
 }
 
-func (l assignmentList) findColumn(column kv.ColumnID) *columnAssignments {
+func (l assignmentList) findColumn(column kvrow.ColumnID) *columnAssignments {
 	if index, found := l.searchColumn(column); found {
 		return &l[index]
 	}
@@ -68,7 +68,7 @@ func (l assignmentList) findColumn(column kv.ColumnID) *columnAssignments {
 }
 
 // insert returns l with the assignment in field.
-func (l assignmentList) insert(slab *arena.Slab, order CommitOrder, field *kv.FieldReader) assignmentList {
+func (l assignmentList) insert(slab *arena.Slab, order CommitOrder, field *kvrow.FieldReader) assignmentList {
 	columnIndex, found := l.searchColumn(field.Column)
 	if !found {
 		l = arena.InsertElement(slab, l, columnIndex, columnAssignments{column: field.Column})
@@ -81,8 +81,8 @@ func (l assignmentList) insert(slab *arena.Slab, order CommitOrder, field *kv.Fi
 }
 
 // combine returns the delta with each column's last assignment in (after, through].
-func (l assignmentList) combine(buffer []byte, after, through hlc.Timestamp) kv.Row {
-	delta := kv.NewRow(buffer)
+func (l assignmentList) combine(buffer []byte, after, through hlc.Timestamp) kvrow.Row {
+	delta := kvrow.NewRow(buffer)
 	for i := range l {
 		if last := l[i].findLast(after, through); last != nil {
 			delta = delta.AppendBytes(l[i].column, last.field)
@@ -104,7 +104,7 @@ func (l assignmentList) trim(slab *arena.Slab, through hlc.Timestamp) {
 
 // FindPreviousAssignment returns the last delta before order that assigned column of key, or the zero
 // value. It sees only those above GetThreshold.
-func (t *Table) FindPreviousAssignment(key []byte, column kv.ColumnID, order CommitOrder) CommitOrder {
+func (t *Table) FindPreviousAssignment(key []byte, column kvrow.ColumnID, order CommitOrder) CommitOrder {
 	row := t.findHistory(key)
 	if row == nil || row.deltas == nil {
 		return CommitOrder{}

@@ -7,8 +7,8 @@ import (
 
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 	"regionsql/internal/testutil"
 )
@@ -17,11 +17,11 @@ import (
 func drawConcurrentDeltas(random *rand.Rand, timestamp hlc.Timestamp) (writes model) {
 	isCounter := random.IntN(2) == 0
 	for range 1 + random.IntN(3) {
-		values := kv.NewRow(nil).AppendInt(2, random.Int64N(100))
+		values := kvrow.NewRow(nil).AppendInt(2, random.Int64N(100))
 		if random.IntN(4) > 0 {
 			values = values.AppendBytes(3, fmt.Append(nil, random.Int()))
 		}
-		delta := kv.NewRow(nil).AppendInt(1, -1)
+		delta := kvrow.NewRow(nil).AppendInt(1, -1)
 		if isCounter {
 			delta = delta.AppendInt(2, 1)
 		} else if random.IntN(2) == 0 {
@@ -47,8 +47,8 @@ func TestS17AssignmentsApplyInCommitOrder(t *testing.T) {
 	table.Reset(0)
 	var expected model
 	for index := range 2 {
-		row := kv.NewRow(nil).AppendInt(1, 0).AppendInt(2, 0)
-		write := protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: row}
+		row := kvrow.NewRow(nil).AppendInt(1, 0).AppendInt(2, 0)
+		write := protocol.Write{Key: newKey(index), Changed: kvrow.AllColumns, Value: row}
 		expected = append(expected, timedWrite{write, 1})
 	}
 	installedCount, now, flushed := 0, hlc.Timestamp(1), hlc.Timestamp(0)

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func newBenchmarkKey(index uint32, columns ...uint64) []byte {
-	key := kv.AppendIndexPrefix(make([]byte, 0, 32), kv.Partition{Home: 1}, kv.FirstUserKeyspace, index)
+	key := kvkey.AppendIndexPrefix(make([]byte, 0, 32), kvkey.Partition{Home: 1}, kvkey.FirstUserKeyspace, index)
 	for _, column := range columns {
 		key = binary.BigEndian.AppendUint64(key, column)
 	}
@@ -22,15 +23,15 @@ func newBenchmarkKey(index uint32, columns ...uint64) []byte {
 
 // generateCheckout returns three deltas of skewed rows, and nine inserts under one random prefix.
 func generateCheckout(random *rand.Rand, products *rand.Zipf) (writes []protocol.Write, prefix []byte) {
-	shopper, row := random.Uint64(), kv.NewRow(nil).AppendBytes(1, make([]byte, 40))
+	shopper, row := random.Uint64(), kvrow.NewRow(nil).AppendBytes(1, make([]byte, 40))
 	for line := range uint64(3) {
 		writes = append(writes, protocol.Write{
 			Key: newBenchmarkKey(1, products.Uint64()), Kind: protocol.Add,
-			Changed: kv.ColumnID(1).Set(), Value: kv.NewRow(nil).AppendInt(1, -1),
+			Changed: kvrow.ColumnID(1).Set(), Value: kvrow.NewRow(nil).AppendInt(1, -1),
 		})
 		for index := range uint32(3) {
 			key := newBenchmarkKey(2+index, shopper, line)
-			writes = append(writes, protocol.Write{Key: key, Changed: kv.AllColumns, Value: row})
+			writes = append(writes, protocol.Write{Key: key, Changed: kvrow.AllColumns, Value: row})
 		}
 	}
 	return writes, newBenchmarkKey(2, shopper)
@@ -47,8 +48,8 @@ func BenchmarkLeader(b *testing.B) {
 	for b.Loop() {
 		now = now.Add(time.Second / 4000)
 		writes, prefix := generateCheckout(random, products)
-		intent, span := &Intent{Writes: writes, Timestamp: now}, kv.PrefixSpan(prefix)
-		probe := Probe{Columns: kv.AllColumns, Timestamp: now}
+		intent, span := &Intent{Writes: writes, Timestamp: now}, kvkey.PrefixSpan(prefix)
+		probe := Probe{Columns: kvrow.AllColumns, Timestamp: now}
 		startedAt := time.Now()
 		table.Inspect(span, &probe)
 		for i := range writes {

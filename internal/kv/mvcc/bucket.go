@@ -8,8 +8,8 @@ import (
 
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 type bucket struct {
 	histories []bucketEntry
 	// largeValues keeps the rows of those versions alive that are not in the slab.
-	largeValues []kv.Row
+	largeValues []kvrow.Row
 	byteCount   int
 }
 

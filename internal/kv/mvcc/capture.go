@@ -8,9 +8,10 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -78,7 +79,7 @@ func (t *Table) CaptureChanges(
 		}
 	}
 	if len(runs) > 0 {
-		if rows, err = c.addRunRows(rows, runs, kv.Span{Start: after.NextKey, End: next.NextKey}, isInPage); err != nil {
+		if rows, err = c.addRunRows(rows, runs, kvkey.Span{Start: after.NextKey, End: next.NextKey}, isInPage); err != nil {
 			return next, err
 		}
 	}
@@ -138,7 +139,7 @@ func findEndOfRunPage(runs []*overlay, start []byte) (end []byte) {
 
 // addRunRows merges the keys of runs in page, whose End may be nil, into rows.
 func (c *capture) addRunRows(
-	rows []capturedRow, runs []*overlay, page kv.Span, isInPage func([]byte) bool,
+	rows []capturedRow, runs []*overlay, page kvkey.Span, isInPage func([]byte) bool,
 ) (_ []capturedRow, err error) {
 	t := c.table
 	view := t.getOverlayView(&c.fetched)
@@ -197,7 +198,7 @@ func (c *capture) captureRows(rows []capturedRow, reader *storage.AscendingReade
 				row.stored.row = c.scratch.Clone(stored)
 			}
 		}
-		if err := t.fetchChunksOfSpan(&c.fetched, view.overlays, kv.Span{Start: row.key}); err != nil {
+		if err := t.fetchChunksOfSpan(&c.fetched, view.overlays, kvkey.Span{Start: row.key}); err != nil {
 			return err
 		}
 	}
@@ -218,7 +219,7 @@ func (c *capture) inspectRow(row *capturedRow) {
 		row.timestamps, row.needsStored = c.timestamps[start:], true
 		return
 	}
-	for _, versions := range row.history.listVersions(kv.AllColumns) {
+	for _, versions := range row.history.listVersions(kvrow.AllColumns) {
 		for _, changed := range versions[versions.countThrough(c.after):versions.countThrough(c.through)] {
 			if !changed.isMoved {
 				c.timestamps = append(c.timestamps, changed.timestamp)

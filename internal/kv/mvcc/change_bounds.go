@@ -4,18 +4,19 @@ import (
 	"slices"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // AppendChangeBounds appends the bounds of the changes that columns of key have in (after, through]. It
 // returns false if one is not an increment. It sees only changes above GetThreshold.
 func (t *Table) AppendChangeBounds(
-	bounds []kv.ChangeBound, key []byte, columns kv.ColumnSet, after, through hlc.Timestamp,
-) ([]kv.ChangeBound, bool) {
+	bounds []kvrow.ChangeBound, key []byte, columns kvrow.ColumnSet, after, through hlc.Timestamp,
+) ([]kvrow.ChangeBound, bool) {
 	isRelevant := func(v version) bool {
 		return v.timestamp > after && v.timestamp <= through && v.changed&columns != 0
 	}
-	if slices.ContainsFunc(t.listOverlays(kv.Span{Start: key}), func(o *overlay) bool { return isRelevant(o.version) }) {
+	if slices.ContainsFunc(t.listOverlays(kvkey.Span{Start: key}), func(o *overlay) bool { return isRelevant(o.version) }) {
 		return nil, false
 	}
 	row := t.findHistory(key)
@@ -43,8 +44,8 @@ func (t *Table) AppendChangeBounds(
 }
 
 // boundChanges returns the bound of the deltas from first to end, which are above after.
-func (s *columnSums) boundChanges(first, end int, after hlc.Timestamp) kv.ChangeBound {
-	bound := kv.ChangeBound{Column: s.column}
+func (s *columnSums) boundChanges(first, end int, after hlc.Timestamp) kvrow.ChangeBound {
+	bound := kvrow.ChangeBound{Column: s.column}
 	if s.lastIncrease <= after || s.lastDecrease <= after {
 		total := s.prefix[end] - s.prefix[first]
 		bound.Low, bound.High = min(total, 0), max(total, 0)

@@ -7,8 +7,8 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // smallDeltaBytes is the size of the buffers for a net delta. A larger one is allocated.
@@ -17,7 +17,7 @@ const smallDeltaBytes = 32
 // deltaList holds the escrow changes of a row. Prefix sums make a read O(log n) however hot the row is.
 type deltaList struct {
 	versions versionList
-	columns  kv.ColumnSet
+	columns  kvrow.ColumnSet
 	// sums is sorted by column.
 	sums        []columnSums
 	assignments assignmentList
@@ -25,19 +25,19 @@ type deltaList struct {
 
 // columnSums satisfies: prefix[j]-prefix[i] is the total change of column in versions[i:j].
 type columnSums struct {
-	column kv.ColumnID
+	column kvrow.ColumnID
 	prefix []int64
 	// lastIncrease and lastDecrease are the highest timestamps of a positive and of a negative change.
 	lastIncrease, lastDecrease hlc.Timestamp
 }
 
-func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, delta kv.Row) {
+func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, delta kvrow.Row) {
 	for fields := delta.Fields(); fields.Next(); {
 		if fields.IsBytes {
 			d.assignments = d.assignments.insert(slab, CommitOrder{added.timestamp, txn}, &fields)
 			continue
 		}
-		index, found := slices.BinarySearchFunc(d.sums, fields.Column, func(sums columnSums, column kv.ColumnID) int {
+		index, found := slices.BinarySearchFunc(d.sums, fields.Column, func(sums columnSums, column kvrow.ColumnID) int {
 			return cmp.Compare(sums.column, column)
 		})
 		if !found {
@@ -65,7 +65,7 @@ func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, 
 }
 
 // sum returns the net effect of the deltas in (after, through], or nil if there are none. It may use buffer.
-func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
+func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kvrow.Row {
 	if d == nil {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
 	if first >= end {
 		return nil
 	}
-	total := kv.NewRow(buffer)
+	total := kvrow.NewRow(buffer)
 	for _, sums := range d.sums {
 		start := first
 		if last := d.assignments.findColumn(sums.column).findLast(after, through); last != nil {
@@ -89,7 +89,7 @@ func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
 	}
 	var assignmentBuffer [smallDeltaBytes]byte
 	assigned := d.assignments.combine(assignmentBuffer[:], after, through)
-	return kv.CombineDeltas(make([]byte, 0, len(assigned)+len(total)), assigned, total)
+	return kvrow.CombineDeltas(make([]byte, 0, len(assigned)+len(total)), assigned, total)
 }
 
 // trim drops the deltas at or below through.

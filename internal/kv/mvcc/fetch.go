@@ -7,8 +7,9 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -27,7 +28,7 @@ const (
 var ErrTooLarge = errors.New("mvcc: the fetched rows are too large")
 
 type storedRow struct {
-	row       kv.Row
+	row       kvrow.Row
 	timestamp hlc.Timestamp
 }
 
@@ -58,12 +59,12 @@ type Fetched struct {
 	pages     []storedPage
 	// pairs holds those of all pages.
 	pairs   []storedPair
-	chunks  map[chunkID]kv.Row
+	chunks  map[chunkID]kvrow.Row
 	builder pageBuilder
 	// chunkReader keeps its buffer.
 	chunkReader protocol.ChunkReader
 	// visit is the method addPair, which is bound only once.
-	visit func([]byte, kv.Row, hlc.Timestamp) bool
+	visit func([]byte, kvrow.Row, hlc.Timestamp) bool
 }
 
 // pageBuilder is the state of the page that is being fetched.
@@ -171,7 +172,7 @@ func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
 	for _, key := range keys {
 		var stored storedRow
 		switch {
-		case slices.ContainsFunc(emptySpans, func(span kv.Span) bool { return span.Contains(key) }):
+		case slices.ContainsFunc(emptySpans, func(span kvkey.Span) bool { return span.Contains(key) }):
 		case isCached:
 			stored.row, stored.timestamp, err = store.GetInArena(key, f.Memory.Bytes)
 		default:
@@ -188,7 +189,7 @@ func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
 }
 
 // addRow reports whether the rows still fit into MaxRowBytes.
-func (f *Fetched) addRow(row kv.Row, timestamp hlc.Timestamp) bool {
+func (f *Fetched) addRow(row kvrow.Row, timestamp hlc.Timestamp) bool {
 	f.rows, f.rowBytes = append(f.rows, storedRow{row, timestamp}), f.rowBytes+len(row)
 	return !f.isTooLarge()
 }
@@ -209,13 +210,13 @@ func (f *Fetched) fetchCachedRows(store *storage.GroupStore, keys [][]byte) erro
 
 // listEmptySpans returns the spans around keys that have no stored row. The uniqueness check of a
 // load in key order then takes one seek instead of one per row.
-func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kv.Span, err error) {
+func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kvkey.Span, err error) {
 	if len(keys) < minProbedKeys {
 		return nil, nil
 	}
-	for _, span := range kv.CoverKeys(keys) {
+	for _, span := range kvkey.CoverKeys(keys) {
 		isEmpty := true
-		err := reader.Scan(span, false, func([]byte, kv.Row, hlc.Timestamp) bool {
+		err := reader.Scan(span, false, func([]byte, kvrow.Row, hlc.Timestamp) bool {
 			isEmpty = false
 			return false
 		})
@@ -252,7 +253,7 @@ func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor, over
 }
 
 // addPair extends the page that is being fetched, and reports whether it has room for more.
-func (f *Fetched) addPair(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+func (f *Fetched) addPair(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bool {
 	data := append(append(f.allocateBytes(len(key)+len(row)), key...), row...)
 	f.pairs = append(f.pairs, storedPair{slices.Clip(data[:len(key)]), storedRow{data[len(key):], timestamp}})
 	f.builder.remainingRows--

@@ -6,7 +6,7 @@ import (
 
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -21,7 +21,7 @@ func TestFetchStopsAtMaxRowBytes(t *testing.T) {
 	var keys [][]byte
 	for index := range 100 {
 		keys = append(keys, newKey(index))
-		batch.Put(keys[index], 1, kv.NewRow(nil).AppendBytes(1, make([]byte, 1000)))
+		batch.Put(keys[index], 1, kvrow.NewRow(nil).AppendBytes(1, make([]byte, 1000)))
 	}
 	if err := batch.Commit(); err != nil {
 		t.Fatal(err)

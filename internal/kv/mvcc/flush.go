@@ -8,8 +8,9 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -21,12 +22,12 @@ const (
 )
 
 // Clear deletes the rows of span, which lies in one index, at timestamp. Versions above timestamp are kept.
-func (t *Table) Clear(span kv.Span, timestamp hlc.Timestamp) {
+func (t *Table) Clear(span kvkey.Span, timestamp hlc.Timestamp) {
 	t.Install([]protocol.Write{protocol.NewClear(span)}, timestamp, timestamp)
 }
 
 // IsClearing reports whether a Clear of span has yet to reach storage.
-func (t *Table) IsClearing(span kv.Span) bool {
+func (t *Table) IsClearing(span kvkey.Span) bool {
 	return slices.ContainsFunc(t.listOverlays(span), (*overlay).isClear)
 }
 
@@ -115,16 +116,16 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 }
 
 // rewriteBeforeFlush applies the chunks of overlays that must precede a flush of the sorted rows and of clears.
-func (t *Table) rewriteBeforeFlush(overlays []*overlay, rows []bucketEntry, clears []kv.Span) error {
+func (t *Table) rewriteBeforeFlush(overlays []*overlay, rows []bucketEntry, clears []kvkey.Span) error {
 	for _, cleared := range clears {
-		if err := t.rewriteSpans(overlays, []kv.Span{cleared}); err != nil {
+		if err := t.rewriteSpans(overlays, []kvkey.Span{cleared}); err != nil {
 			return err
 		}
 	}
-	keys := make([]kv.Span, 0, len(rows))
+	keys := make([]kvkey.Span, 0, len(rows))
 	for _, row := range rows {
 		if !t.isFlushedChunk(row) {
-			keys = append(keys, kv.Span{Start: viewAsBytes(row.key)})
+			keys = append(keys, kvkey.Span{Start: viewAsBytes(row.key)})
 		}
 	}
 	return t.rewriteSpans(overlays, keys)
@@ -196,7 +197,7 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 
 // takeFlushWork advances the flush timestamp, and returns what may have changed below it. A bucket is only
 // appended to, and only the flush frees its histories, so their entries and keys can be read without the mutex.
-func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kv.Span, overlays []*overlay) {
+func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kvkey.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, o := range t.overlays {
@@ -221,7 +222,7 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, c
 
 // findLastVersion returns the timestamp of the newest version at or below through, or zero.
 func (h *history) findLastVersion(through hlc.Timestamp) (last hlc.Timestamp) {
-	for _, versions := range h.listVersions(kv.AllColumns) {
+	for _, versions := range h.listVersions(kvrow.AllColumns) {
 		if count := versions.countThrough(through); count > 0 {
 			last = max(last, versions[count-1].timestamp)
 		}
@@ -250,7 +251,7 @@ func (h *history) getNetChange(through hlc.Timestamp, scratch *arena.Arena[byte]
 }
 
 func (c *flushedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
-	var stored kv.Row
+	var stored kvrow.Row
 	assigns := c.isDelta && c.row.HasAssignments()
 	if c.isPatch || assigns {
 		stored, err = reader.Get(c.key)
@@ -259,7 +260,7 @@ func (c *flushedChange) writeTo(batch *storage.Batch, reader *storage.AscendingR
 	case assigns && stored == nil:
 		// The row's index has been cleared.
 	case assigns:
-		batch.Put(c.key, c.timestamp, kv.ApplyDelta(nil, stored, row))
+		batch.Put(c.key, c.timestamp, kvrow.ApplyDelta(nil, stored, row))
 	case c.isDelta:
 		batch.Add(c.key, c.timestamp, row)
 	case row != nil:

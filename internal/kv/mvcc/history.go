@@ -7,8 +7,9 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // version is one committed change of a row.
@@ -16,10 +17,10 @@ type version struct {
 	timestamp hlc.Timestamp
 	// preparedAt is what S5 compares with a reader's first contact.
 	preparedAt hlc.Timestamp
-	changed    kv.ColumnSet
+	changed    kvrow.ColumnSet
 	// row is the value after a replacement: nil for a deletion, and unused in a delta. It is in the slab
 	// unless isLargeValue, and then the version's bucket keeps it alive.
-	row kv.Row
+	row kvrow.Row
 	// isPatch is set if row has only the changed columns.
 	isPatch bool
 	// isMoved is protocol.Write.IsMoved.
@@ -27,17 +28,17 @@ type version struct {
 }
 
 // isLargeValue reports whether a version refers to value instead of copying it under the mutex.
-func isLargeValue(value kv.Row) bool { return len(value) > arena.MaxRecycledBytes }
+func isLargeValue(value kvrow.Row) bool { return len(value) > arena.MaxRecycledBytes }
 
 // applyTo returns what a replacement makes of previous.
-func (v *version) applyTo(previous kv.Row) kv.Row {
+func (v *version) applyTo(previous kvrow.Row) kvrow.Row {
 	if !v.isPatch {
 		return v.row
 	}
 	if previous == nil {
 		return nil
 	}
-	return kv.ReplaceColumns(make([]byte, 0, len(previous)+len(v.row)), previous, v.row, v.changed)
+	return kvrow.ReplaceColumns(make([]byte, 0, len(previous)+len(v.row)), previous, v.row, v.changed)
 }
 
 // versionList is sorted by timestamp.
@@ -90,7 +91,7 @@ type history struct {
 	// globalIntentCount counts the undecided writes whose outcome readers learn from the global
 	// log. globalIntentColumns covers at least their columns.
 	globalIntentCount   int
-	globalIntentColumns kv.ColumnSet
+	globalIntentColumns kvrow.ColumnSet
 	// lastBucket is the bucket that most recently received this history. newestBucket is the highest that
 	// lists it, or zero.
 	lastBucket, newestBucket int64
@@ -98,7 +99,7 @@ type history struct {
 
 type pendingWrite struct {
 	intent  *Intent
-	changed kv.ColumnSet
+	changed kvrow.ColumnSet
 }
 
 func (h *history) addReplacement(slab *arena.Slab, added version) {
@@ -113,7 +114,7 @@ func (h *history) addReplacement(slab *arena.Slab, added version) {
 	h.replacements = arena.InsertElement(slab, h.replacements, index, added)
 }
 
-func (h *history) addDelta(slab *arena.Slab, added version, txn protocol.TxnID, delta kv.Row) {
+func (h *history) addDelta(slab *arena.Slab, added version, txn protocol.TxnID, delta kvrow.Row) {
 	if h.deltas == nil {
 		h.deltas = arena.NewObject[deltaList](slab)
 	}
@@ -121,7 +122,7 @@ func (h *history) addDelta(slab *arena.Slab, added version, txn protocol.TxnID, 
 }
 
 // getSuffix returns the key without its index prefix.
-func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kv.IndexPrefixLength:]) }
+func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kvkey.IndexPrefixLength:]) }
 
 // isUnused reports whether neither a bucket nor an intent refers to h, which then has no versions.
 func (h *history) isUnused() bool {
@@ -137,7 +138,7 @@ func (h *history) removeGlobalIntent() {
 }
 
 // listVersions returns the lists that can hold a change of columns.
-func (h *history) listVersions(columns kv.ColumnSet) [2]versionList {
+func (h *history) listVersions(columns kvrow.ColumnSet) [2]versionList {
 	if h.deltas == nil || h.deltas.columns&columns == 0 {
 		return [2]versionList{h.replacements}
 	}
@@ -146,7 +147,7 @@ func (h *history) listVersions(columns kv.ColumnSet) [2]versionList {
 
 // getRow returns the row at timestamp, given the stored one. A flush in progress may already have
 // stored some of the versions, which stored.timestamp tells. h may be nil. The result is not in the slab.
-func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *arena.Arena[byte]) kv.Row {
+func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *arena.Arena[byte]) kvrow.Row {
 	if h == nil {
 		return stored.row
 	}
@@ -158,7 +159,7 @@ func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *aren
 	delta := h.deltas.sum(buffer[:], stored.timestamp, timestamp)
 	switch {
 	case delta != nil && stored.row != nil:
-		return kv.ApplyDelta(memory.Make(len(stored.row)+len(delta)), stored.row, delta)
+		return kvrow.ApplyDelta(memory.Make(len(stored.row)+len(delta)), stored.row, delta)
 	case net.timestamp != 0 && !isLargeValue(stored.row):
 		return memory.Clone(stored.row)
 	}
@@ -166,7 +167,7 @@ func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *aren
 }
 
 // findLastChange returns the timestamp of the newest change of columns at or below through, or zero.
-func (h *history) findLastChange(columns kv.ColumnSet, through hlc.Timestamp) (last hlc.Timestamp) {
+func (h *history) findLastChange(columns kvrow.ColumnSet, through hlc.Timestamp) (last hlc.Timestamp) {
 	for _, versions := range h.listVersions(columns) {
 		for _, candidate := range slices.Backward(versions[:versions.countThrough(through)]) {
 			if candidate.changed&columns != 0 {
@@ -179,7 +180,7 @@ func (h *history) findLastChange(columns kv.ColumnSet, through hlc.Timestamp) (l
 }
 
 // findNextChange returns the timestamp of the oldest change of columns above after, or hlc.MaxTimestamp.
-func (h *history) findNextChange(columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
+func (h *history) findNextChange(columns kvrow.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
 	next := hlc.MaxTimestamp
 	for _, versions := range h.listVersions(columns) {
 		for _, candidate := range versions[versions.countThrough(after):] {

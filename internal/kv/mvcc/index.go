@@ -14,8 +14,8 @@ import (
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // prefetchedRowCount is about the number of cache misses that a processor overlaps.
@@ -24,7 +24,7 @@ const prefetchedRowCount = 16
 // prefetchedObjectBytes covers an object in the slab, and the small ones that were allocated with it.
 const prefetchedObjectBytes = 256
 
-type indexPrefix = [kv.IndexPrefixLength]byte
+type indexPrefix = [kvkey.IndexPrefixLength]byte
 
 // index holds the histories of the keys with one indexPrefix.
 type index struct {
@@ -46,12 +46,12 @@ func (i *index) buildOrder() {
 }
 
 // scan yields the histories of span, whose bounds lie in the index. It reports whether it finished.
-func (i *index) scan(span kv.Span, reverse bool, yield func(*history) bool) bool {
+func (i *index) scan(span kvkey.Span, reverse bool, yield func(*history) bool) bool {
 	if i == nil {
 		return true
 	}
 	i.orderingOnce.Do(i.buildOrder)
-	ordered, start, end := i.ordered.Load(), span.Start[kv.IndexPrefixLength:], span.End[kv.IndexPrefixLength:]
+	ordered, start, end := i.ordered.Load(), span.Start[kvkey.IndexPrefixLength:], span.End[kvkey.IndexPrefixLength:]
 	return ordered.ScanBlocks(start, end, reverse, func(block []*history) bool {
 		return visitBlock(block, reverse, yield)
 	})
@@ -99,7 +99,7 @@ func (t *Table) getOrCreateHistory(key []byte) *history {
 	row := parent.histories.find(key)
 	if row == nil {
 		row = arena.NewObject[history](&t.slab)
-		row.key, row.hash, row.index = kv.ViewKey(arena.CloneSlice(&t.slab, key)), hashKey(key), parent
+		row.key, row.hash, row.index = kvkey.ViewKey(arena.CloneSlice(&t.slab, key)), hashKey(key), parent
 		parent.histories.add(row)
 		if parent.ordered.Load() != nil {
 			parent.ordered.Load().Insert(row)
@@ -182,14 +182,14 @@ func (t *Table) maybeRemoveHistory(row *history) {
 }
 
 // listHistories iterates over the histories in span, which may cover several indexes.
-func (t *Table) listHistories(span kv.Span, reverse bool) iter.Seq[*history] {
+func (t *Table) listHistories(span kvkey.Span, reverse bool) iter.Seq[*history] {
 	return func(yield func(*history) bool) {
 		switch {
 		case span.IsPoint():
 			if row := t.findHistory(span.Start); row != nil {
 				yield(row)
 			}
-		case bytes.HasPrefix(span.End, span.Start[:kv.IndexPrefixLength]):
+		case bytes.HasPrefix(span.End, span.Start[:kvkey.IndexPrefixLength]):
 			t.indexes.Find(span.Start).scan(span, reverse, yield)
 		default:
 			t.scanIndexes(span, reverse, yield)
@@ -197,13 +197,13 @@ func (t *Table) listHistories(span kv.Span, reverse bool) iter.Seq[*history] {
 	}
 }
 
-func (t *Table) scanIndexes(span kv.Span, reverse bool, yield func(*history) bool) {
+func (t *Table) scanIndexes(span kvkey.Span, reverse bool, yield func(*history) bool) {
 	prefixes := slices.SortedFunc(maps.Keys(maps.Collect(t.indexes.All)), func(a, b indexPrefix) int { return bytes.Compare(a[:], b[:]) })
 	if reverse {
 		slices.Reverse(prefixes)
 	}
 	for _, prefix := range prefixes {
-		_, shared, _ := span.Cut(kv.PrefixSpan(prefix[:]))
+		_, shared, _ := span.Cut(kvkey.PrefixSpan(prefix[:]))
 		if !shared.IsEmpty() && !t.indexes.Find(prefix[:]).scan(shared, reverse, yield) {
 			return
 		}

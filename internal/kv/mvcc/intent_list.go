@@ -6,7 +6,7 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // intentList holds the undecided writes of a row that readers wait for. A hot row has thousands
@@ -14,7 +14,7 @@ import (
 type intentList struct {
 	// writes is sorted by Intent.Timestamp, and columns covers at least theirs.
 	writes  []pendingWrite
-	columns kv.ColumnSet
+	columns kvrow.ColumnSet
 	// lastQuery is the timestamp of the last single query that met one of writes. Readers share the mutex.
 	lastQuery atomic.Int64
 }
@@ -38,7 +38,7 @@ func (l *intentList) remove(slab *arena.Slab, intent *Intent) {
 }
 
 // findOldest returns the write of columns with the lowest timestamp, or nil.
-func (l *intentList) findOldest(columns kv.ColumnSet) *pendingWrite {
+func (l *intentList) findOldest(columns kvrow.ColumnSet) *pendingWrite {
 	for i := 0; l.columns&columns != 0 && i < len(l.writes); i++ {
 		if l.writes[i].changed&columns != 0 {
 			return &l.writes[i]

@@ -7,7 +7,7 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 func TestIntentListMatchesLinearSearch(t *testing.T) {
@@ -23,7 +23,7 @@ func TestIntentListMatchesLinearSearch(t *testing.T) {
 			writes = append(writes, pendingWrite{&Intent{Timestamp: hlc.Timestamp(random.IntN(20))}, 1 << random.IntN(3)})
 			list.add(&slab, writes[len(writes)-1])
 		}
-		columns, expected, actual := kv.ColumnSet(random.IntN(8)), hlc.MaxTimestamp, hlc.MaxTimestamp
+		columns, expected, actual := kvrow.ColumnSet(random.IntN(8)), hlc.MaxTimestamp, hlc.MaxTimestamp
 		for _, write := range writes {
 			if write.changed&columns != 0 {
 				expected = min(expected, write.intent.Timestamp)

@@ -10,8 +10,9 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -20,7 +21,7 @@ import (
 // One without chunks is a clear: it deletes the rows of its span, and ends with the flush that reaches it.
 type overlay struct {
 	version
-	span kv.Span
+	span kvkey.Span
 	run  *protocol.Run
 	// isRewritten marks the chunks that are known to be applied to storage. All below nextChunk are.
 	isRewritten               []atomic.Bool
@@ -69,7 +70,7 @@ func (t *Table) removeOverlays(isRemoved func(*overlay) bool) {
 }
 
 // listOverlays is overlaySet.listOverlapping. It needs no mutex.
-func (t *Table) listOverlays(span kv.Span) []*overlay {
+func (t *Table) listOverlays(span kvkey.Span) []*overlay {
 	return t.publishedOverlays.Load().listOverlapping(span)
 }
 
@@ -127,7 +128,7 @@ func (s *overlaySet) findPageBoundary(cursor protocol.Cursor) (boundary []byte) 
 	if cursor.Reverse {
 		leadingKey = cursor.Span.End
 	}
-	depth := max(len(s.listOverlapping(kv.Span{Start: leadingKey})), 1)
+	depth := max(len(s.listOverlapping(kvkey.Span{Start: leadingKey})), 1)
 	chunkCount := min(2+cursor.Limit/expectedRowsPerChunk/depth, maxChunksPerPage)
 	for _, o := range s.listOverlapping(cursor.Span) {
 		if o.isClear() {
@@ -149,7 +150,7 @@ func (s *overlaySet) findPageBoundary(cursor protocol.Cursor) (boundary []byte) 
 // fetchChunks loads the stored chunks that overlap the fetched rows and pages.
 func (t *Table) fetchChunks(fetched *Fetched, overlays *overlaySet, keys [][]byte, cursors []protocol.Cursor) (err error) {
 	for i := 0; i < len(keys) && err == nil; i++ {
-		err = t.fetchChunksOfSpan(fetched, overlays, kv.Span{Start: keys[i]})
+		err = t.fetchChunksOfSpan(fetched, overlays, kvkey.Span{Start: keys[i]})
 	}
 	for i := 0; i < len(cursors) && err == nil; i++ {
 		covered, _ := cursors[i].Split(fetched.pages[i].boundary)
@@ -158,7 +159,7 @@ func (t *Table) fetchChunks(fetched *Fetched, overlays *overlaySet, keys [][]byt
 	return err
 }
 
-func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span kv.Span) error {
+func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span kvkey.Span) error {
 	for _, o := range overlays.listOverlapping(span) {
 		for index, last := o.findChunks(span); index <= last; index++ {
 			if _, isFetched := fetched.chunks[chunkID{o, index}]; isFetched || o.isRewritten[index].Load() {
@@ -169,7 +170,7 @@ func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span k
 				return err
 			}
 			if fetched.chunks == nil {
-				fetched.chunks = map[chunkID]kv.Row{}
+				fetched.chunks = map[chunkID]kvrow.Row{}
 			}
 			fetched.chunks[chunkID{o, index}] = chunk
 		}
@@ -178,7 +179,7 @@ func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span k
 }
 
 // findChunks returns the indexes of the first and the last chunk that may overlap span. For a clear, last is -1.
-func (o *overlay) findChunks(span kv.Span) (first, last int) {
+func (o *overlay) findChunks(span kvkey.Span) (first, last int) {
 	first = max(o.findChunk(span.Start), 0)
 	return first, min(max(first, o.findChunk(span.End)), len(o.isRewritten)-1)
 }
@@ -220,8 +221,8 @@ func (v overlayView) readChunk(o *overlay, index int) (chunk []byte, err error) 
 // getRow returns the row of key at probe.Timestamp. row may be nil.
 func (v overlayView) getRow(
 	key []byte, row *history, stored storedRow, probe *Probe, memory *arena.Arena[byte],
-) kv.Row {
-	for _, o := range v.overlays.listOverlapping(kv.Span{Start: key}) {
+) kvrow.Row {
+	for _, o := range v.overlays.listOverlapping(kvkey.Span{Start: key}) {
 		switch {
 		case o.timestamp > probe.Timestamp:
 		case o.isClear():
@@ -271,7 +272,7 @@ func (v overlayView) applyAllToPage(page storedPage, cursor *protocol.Cursor, pr
 
 // applyClear returns pairs after o has deleted the rows of span. A row that has only versions gets a pair too, whose
 // timestamp hides those that o follows.
-func (v overlayView) applyClear(o *overlay, pairs []storedPair, span kv.Span, cursor *protocol.Cursor) []storedPair {
+func (v overlayView) applyClear(o *overlay, pairs []storedPair, span kvkey.Span, cursor *protocol.Cursor) []storedPair {
 	deleted := storedRow{timestamp: o.timestamp}
 	var added []storedPair
 	for row := range v.table.listHistories(span, cursor.Reverse) {
@@ -290,7 +291,7 @@ func (v overlayView) applyClear(o *overlay, pairs []storedPair, span kv.Span, cu
 
 // applyRun returns pairs after the changes of o in span, or after more of them than the limit of cursor.
 func (v overlayView) applyRun(
-	o *overlay, pairs []storedPair, span kv.Span, cursor *protocol.Cursor, probe *Probe,
+	o *overlay, pairs []storedPair, span kvkey.Span, cursor *protocol.Cursor, probe *Probe,
 ) []storedPair {
 	index, last := o.findChunks(span)
 	step := 1
@@ -361,7 +362,7 @@ func (t *Table) CountOverlays() (count int) {
 }
 
 // CountOverlaysAt returns the number of overlays that a read of key applies.
-func (t *Table) CountOverlaysAt(key []byte) int { return len(t.listOverlays(kv.Span{Start: key})) }
+func (t *Table) CountOverlaysAt(key []byte) int { return len(t.listOverlays(kvkey.Span{Start: key})) }
 
 // UsesChunksOf reports whether a committed run of txn needs its chunks.
 func (t *Table) UsesChunksOf(txn protocol.TxnID) bool {

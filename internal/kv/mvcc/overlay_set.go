@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // overlaySet finds overlays by their spans. It is immutable, and nil is the empty set.
@@ -50,14 +50,14 @@ func (s *overlaySet) remove(isRemoved func(*overlay) bool) *overlaySet {
 }
 
 // listOverlapping returns the overlays that share a key with span, oldest first. The caller must not change the result.
-func (s *overlaySet) listOverlapping(span kv.Span) []*overlay {
+func (s *overlaySet) listOverlapping(span kvkey.Span) []*overlay {
 	if s == nil {
 		return nil
 	}
 	return s.searchOverlapping(span)
 }
 
-func (s *overlaySet) searchOverlapping(span kv.Span) (found []*overlay) {
+func (s *overlaySet) searchOverlapping(span kvkey.Span) (found []*overlay) {
 	end := sort.Search(len(s.byStart), func(i int) bool {
 		if span.IsPoint() {
 			return bytes.Compare(s.byStart[i].span.Start, span.Start) > 0

@@ -11,8 +11,9 @@ import (
 
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -32,13 +33,13 @@ func openTableOn(t testing.TB, fileSystem vfs.FS) *Table {
 // installRun stages the sorted writes just below timestamp, and commits them there as one run.
 func installRun(table *Table, writes []protocol.Write, rowsPerChunk int, timestamp hlc.Timestamp) {
 	run := stageRun(table, protocol.TxnID{Start: timestamp}, writes, rowsPerChunk, timestamp-1)
-	table.Install([]protocol.Write{{Key: writes[0].Key, Kind: protocol.Bulk, Changed: kv.AllColumns, Run: run}}, timestamp, timestamp)
+	table.Install([]protocol.Write{{Key: writes[0].Key, Kind: protocol.Bulk, Changed: kvrow.AllColumns, Run: run}}, timestamp, timestamp)
 }
 
 func stageRun(table *Table, txn protocol.TxnID, writes []protocol.Write, rowsPerChunk int, timestamp hlc.Timestamp) *protocol.Run {
-	run := &protocol.Run{Txn: txn, End: kv.PrefixSpan(testPrefix).End}
+	run := &protocol.Run{Txn: txn, End: kvkey.PrefixSpan(testPrefix).End}
 	for part := range slices.Chunk(writes, rowsPerChunk) {
-		staged := protocol.Write{Key: protocol.GetStagingKey(run.Txn, len(run.ChunkStarts)), Changed: kv.AllColumns}
+		staged := protocol.Write{Key: protocol.GetStagingKey(run.Txn, len(run.ChunkStarts)), Changed: kvrow.AllColumns}
 		for i := range part {
 			staged.Value = protocol.AppendToChunk(staged.Value, nil, &part[i])
 		}
@@ -61,12 +62,12 @@ func flushAndRewrite(t testing.TB, table *Table, through hlc.Timestamp) {
 // generateRun returns deletions, insertions and changes of one column, for most keys.
 func (m model) generateRun(random *rand.Rand, timestamp hlc.Timestamp) (run []protocol.Write) {
 	for index := 0; index < keyCount; index += 1 + random.IntN(4)/3 {
-		write := protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, random.Int64N(500)).AppendInt(2, 0)}
+		write := protocol.Write{Key: newKey(index), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil).AppendInt(1, random.Int64N(500)).AppendInt(2, 0)}
 		if row := m.getRow(write.Key, timestamp); random.IntN(4) == 0 {
 			write.Value = nil
 		} else if row != nil {
-			write.Changed = kv.ColumnID(1).Set()
-			write.Value = kv.ReplaceColumns(nil, row, write.Value, write.Changed)
+			write.Changed = kvrow.ColumnID(1).Set()
+			write.Value = kvrow.ReplaceColumns(nil, row, write.Value, write.Changed)
 		}
 		run = append(run, write)
 	}
@@ -98,9 +99,9 @@ func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay f
 			first := random.IntN(keyCount)
 			end := first + 1 + random.IntN(keyCount-first)
 			for index := first; index < end; index++ {
-				expected = append(expected, timedWrite{protocol.Write{Key: newKey(index), Changed: kv.AllColumns}, timestamp})
+				expected = append(expected, timedWrite{protocol.Write{Key: newKey(index), Changed: kvrow.AllColumns}, timestamp})
 			}
-			entries = append(entries, func(table *Table) { table.Clear(kv.Span{Start: newKey(first), End: newKey(end)}, timestamp) })
+			entries = append(entries, func(table *Table) { table.Clear(kvkey.Span{Start: newKey(first), End: newKey(end)}, timestamp) })
 			continue
 		}
 		run, rowsPerChunk, hasLateCopy := expected.generateRun(random, timestamp), 1+random.IntN(3), random.IntN(4) == 0
@@ -153,7 +154,7 @@ func TestS15FlushesPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
 		}
 		flushAndRewrite(t, table, 2*end)
 		checkReads(t, table, expected, 2*end, random)
-		if err := table.store.Scan(kv.Span{Start: protocol.StagingSpan.Start, End: protocol.RunDescriptorSpan.End}, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+		if err := table.store.Scan(kvkey.Span{Start: protocol.StagingSpan.Start, End: protocol.RunDescriptorSpan.End}, false, func(key []byte, _ kvrow.Row, _ hlc.Timestamp) bool {
 			t.Errorf("seed %d: key %x remains after the rewrite", seed, key)
 			return false
 		}); err != nil {
@@ -192,7 +193,7 @@ func TestS15IngestedRowsNeverOutliveTheirFlush(t *testing.T) {
 	var expected model
 	var run []protocol.Write
 	for index := range keyCount {
-		run = append(run, protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, minIngestedBytes/8))})
+		run = append(run, protocol.Write{Key: newKey(index), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, minIngestedBytes/8))})
 		expected = append(expected, timedWrite{run[index], runTimestamp})
 	}
 	installRun(table, run, 1, runTimestamp)
@@ -212,10 +213,10 @@ func TestS15IngestedRowsNeverOutliveTheirFlush(t *testing.T) {
 // spanRecorder is a reader without rows that records the span of its last scan.
 type spanRecorder struct {
 	storage.Reader
-	span kv.Span
+	span kvkey.Span
 }
 
-func (r *spanRecorder) Scan(span kv.Span, _ bool, _ func([]byte, kv.Row, hlc.Timestamp) bool) error {
+func (r *spanRecorder) Scan(span kvkey.Span, _ bool, _ func([]byte, kvrow.Row, hlc.Timestamp) bool) error {
 	r.span = span
 	return nil
 }
@@ -224,12 +225,12 @@ func (r *spanRecorder) Scan(span kv.Span, _ bool, _ func([]byte, kv.Row, hlc.Tim
 func TestPageOfAnOverlayScansOnlyNearbyStoredRows(t *testing.T) {
 	table, writes := openTable(t), make([]protocol.Write, 20_000)
 	for number := range writes {
-		writes[number] = protocol.Write{Key: newBenchmarkKey(1, uint64(number)), Changed: kv.AllColumns, Value: kv.NewRow(nil)}
+		writes[number] = protocol.Write{Key: newBenchmarkKey(1, uint64(number)), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil)}
 	}
 	table.Install(buildInlineRuns(writes, len(writes), bucketWidth), bucketWidth, bucketWidth)
 	for _, reverse := range []bool{false, true} {
 		var reader spanRecorder
-		cursor := protocol.Cursor{Span: kv.PrefixSpan(writes[0].Key[:kv.IndexPrefixLength]), Reverse: reverse, Limit: 100}
+		cursor := protocol.Cursor{Span: kvkey.PrefixSpan(writes[0].Key[:kvkey.IndexPrefixLength]), Reverse: reverse, Limit: 100}
 		err := new(Fetched).fetchPage(&reader, &cursor, table.publishedOverlays.Load())
 		if err != nil || reader.span.Contains(writes[len(writes)/2].Key) {
 			t.Errorf("reverse %t: got the span %x and error %v, expected less than half of the rows", reverse, reader.span, err)
@@ -241,10 +242,10 @@ func TestPageOfAnOverlayScansOnlyNearbyStoredRows(t *testing.T) {
 func BenchmarkRewriteOverTombstones(b *testing.B) {
 	for b.Loop() {
 		table := openTable(b)
-		for i, value := range []kv.Row{nil, kv.NewRow(nil)} {
+		for i, value := range []kvrow.Row{nil, kvrow.NewRow(nil)} {
 			writes := make([]protocol.Write, 50_000)
 			for number := range writes {
-				writes[number] = protocol.Write{Key: binary.BigEndian.AppendUint32(testPrefix, uint32(number)), Changed: kv.AllColumns, Value: value}
+				writes[number] = protocol.Write{Key: binary.BigEndian.AppendUint32(testPrefix, uint32(number)), Changed: kvrow.AllColumns, Value: value}
 			}
 			installRun(table, writes, 100, hlc.Timestamp(i+1)*bucketWidth)
 		}

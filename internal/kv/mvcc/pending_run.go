@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"sort"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // minSearchedWrites is the size from which AddCommitIntent creates no histories. Every read visits each such
@@ -20,7 +21,7 @@ type pendingRun struct {
 }
 
 // getChangedColumns returns the columns that the run changes in span.
-func (r pendingRun) getChangedColumns(span kv.Span) (changed kv.ColumnSet) {
+func (r pendingRun) getChangedColumns(span kvkey.Span) (changed kvrow.ColumnSet) {
 	first := sort.Search(len(r.writes), func(i int) bool { return bytes.Compare(r.writes[i].Key, span.Start) >= 0 })
 	if first > 0 && r.writes[first-1].GetSpan().Contains(span.Start) {
 		changed = r.writes[first-1].Changed

@@ -6,14 +6,15 @@ import (
 	"testing"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func TestSearchedIntentConflictsWithExactlyItsRowsAndColumns(t *testing.T) {
 	const timestamp, keyLimit = 100, 3*minSearchedWrites + 6
 	random := rand.New(rand.NewPCG(1, 0))
-	drawColumn := func() kv.ColumnSet { return kv.ColumnID(1 + random.IntN(3)).Set() }
+	drawColumn := func() kvrow.ColumnSet { return kvrow.ColumnID(1 + random.IntN(3)).Set() }
 	sorted := make([]protocol.Write, minSearchedWrites)
 	for i := range sorted {
 		sorted[i] = protocol.Write{Key: newBenchmarkKey(1, uint64(3+3*i)), Kind: protocol.Patch, Changed: drawColumn()}
@@ -28,7 +29,7 @@ func TestSearchedIntentConflictsWithExactlyItsRowsAndColumns(t *testing.T) {
 		table.AddCommitIntent(intent)
 		for start := range uint64(keyLimit) {
 			key := newBenchmarkKey(1, start)
-			for _, span := range []kv.Span{{Start: key}, {Start: key, End: newBenchmarkKey(1, start+1+random.Uint64N(8))}} {
+			for _, span := range []kvkey.Span{{Start: key}, {Start: key, End: newBenchmarkKey(1, start+1+random.Uint64N(8))}} {
 				probe := Probe{Columns: drawColumn(), Timestamp: timestamp}
 				expected := slices.ContainsFunc(writes, func(write protocol.Write) bool {
 					return write.GetSpan().Overlaps(span) && write.Changed&probe.Columns != 0
@@ -41,7 +42,7 @@ func TestSearchedIntentConflictsWithExactlyItsRowsAndColumns(t *testing.T) {
 			}
 		}
 		table.RemoveIntent(intent)
-		if next := table.FindNextChange(kv.PrefixSpan(testPrefix), kv.AllColumns, 0); next != hlc.MaxTimestamp {
+		if next := table.FindNextChange(kvkey.PrefixSpan(testPrefix), kvrow.AllColumns, 0); next != hlc.MaxTimestamp {
 			t.Errorf("a removed intent still changes rows at %d", next)
 		}
 	}

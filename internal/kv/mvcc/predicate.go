@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // maxMatchedVersions bounds the time for which one search holds the mutex. Any further version counts as a match.
@@ -33,7 +34,7 @@ func (m *versionMatcher) matchesAll() bool {
 }
 
 // getVersion returns the row at timestamp. Below the threshold it may return a later version.
-func (m *versionMatcher) getVersion(timestamp hlc.Timestamp) kv.Row {
+func (m *versionMatcher) getVersion(timestamp hlc.Timestamp) kvrow.Row {
 	if m.matchesAll() {
 		return nil
 	}
@@ -50,7 +51,7 @@ func (m *versionMatcher) mayMatch(rows kv.RowRange) bool {
 
 // findMatchingChange returns the timestamp of the oldest change of columns above after, before or after which the row
 // may match under pending. It returns hlc.MaxTimestamp if there is none.
-func (m *versionMatcher) findMatchingChange(row *history, columns kv.ColumnSet, after hlc.Timestamp,
+func (m *versionMatcher) findMatchingChange(row *history, columns kvrow.ColumnSet, after hlc.Timestamp,
 	pending kv.RowRange) hlc.Timestamp {
 	findIn := func(versions versionList, rows kv.RowRange) hlc.Timestamp {
 		for _, v := range versions[versions.countThrough(after):] {
@@ -79,7 +80,7 @@ func (m *versionMatcher) findMatchingChange(row *history, columns kv.ColumnSet, 
 func (m *versionMatcher) mayMatchSince(since hlc.Timestamp, pending kv.RowRange, replacements []protocol.Write) bool {
 	row, latest := m.table.findHistory(m.key), m.getVersion(hlc.MaxTimestamp)
 	if m.mayMatch(pending.WithRow(latest)) ||
-		row != nil && m.findMatchingChange(row, kv.AllColumns, since, pending) != hlc.MaxTimestamp {
+		row != nil && m.findMatchingChange(row, kvrow.AllColumns, since, pending) != hlc.MaxTimestamp {
 		return true
 	}
 	if row != nil && row.deltas != nil && row.deltas.versions.countThrough(since) < len(row.deltas.versions) {
@@ -137,7 +138,7 @@ func (t *Table) FindNextChangeOfRead(read *protocol.Read, after hlc.Timestamp) h
 	return next
 }
 
-func (h *history) mayChangeAbove(columns kv.ColumnSet, after hlc.Timestamp) bool {
+func (h *history) mayChangeAbove(columns kvrow.ColumnSet, after hlc.Timestamp) bool {
 	return h.findNextChange(columns, after) != hlc.MaxTimestamp || h.intents.findOldest(columns) != nil
 }
 

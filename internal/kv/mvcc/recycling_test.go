@@ -8,8 +8,9 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/latch"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -25,15 +26,15 @@ func newEmptyTable(t testing.TB) *Table {
 }
 
 func newReplacement(keyIndex, valueBytes int) []protocol.Write {
-	row := kv.NewRow(nil).AppendBytes(1, bytes.Repeat([]byte{byte(keyIndex)}, valueBytes))
-	return []protocol.Write{{Key: newKey(keyIndex), Changed: kv.AllColumns, Value: row}}
+	row := kvrow.NewRow(nil).AppendBytes(1, bytes.Repeat([]byte{byte(keyIndex)}, valueBytes))
+	return []protocol.Write{{Key: newKey(keyIndex), Changed: kvrow.AllColumns, Value: row}}
 }
 
 func TestResultsOutliveTheMemoryOfTheirVersions(t *testing.T) {
 	table, expected := newEmptyTable(t), newReplacement(1, 100)[0]
 	table.Install(newReplacement(1, 100), 1, 1)
 	var fetched Fetched
-	cursors := []protocol.Cursor{{Span: kv.PrefixSpan(testPrefix), Limit: 1}}
+	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(testPrefix), Limit: 1}}
 	if err := table.Fetch(&fetched, nil, cursors, 1); err != nil {
 		t.Fatal(err)
 	}

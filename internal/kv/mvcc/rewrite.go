@@ -8,9 +8,11 @@ import (
 	"sort"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -34,7 +36,7 @@ const (
 // LoadOverlays restores, after Reset, the overlays that storage holds.
 func (t *Table) LoadOverlays() error {
 	var decodeErr error
-	loadOverlay := func(_ []byte, descriptor kv.Row, timestamp hlc.Timestamp) bool {
+	loadOverlay := func(_ []byte, descriptor kvrow.Row, timestamp hlc.Timestamp) bool {
 		var write protocol.Write
 		decodeErr = codec.Decode(bytes.Clone(descriptor), &write)
 		if decodeErr != nil {
@@ -71,8 +73,8 @@ func (t *Table) AddUnrewrittenChunks(counts map[protocol.TxnID]int) {
 
 // ListUnrewrittenChunkSpans returns spans with the stored chunks of the overlays that isSelected accepts, from the
 // first remaining one on. The many inline runs of one gateway share a span. The caller holds the mutex.
-func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) (spans []kv.Span) {
-	inlineChunks := map[kv.NodeID]*kv.Cover{}
+func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) (spans []kvkey.Span) {
+	inlineChunks := map[clusterid.NodeID]*kvkey.Cover{}
 	for _, o := range t.overlays {
 		if !isSelected(o.run.Txn) {
 			continue
@@ -81,12 +83,12 @@ func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) 
 		for first < len(o.isRewritten) && o.isRewritten[first].Load() {
 			first++
 		}
-		span, gateway := kv.Span{Start: o.getChunkKey(first), End: o.getChunkKey(len(o.isRewritten))}, o.run.Txn.Gateway
+		span, gateway := kvkey.Span{Start: o.getChunkKey(first), End: o.getChunkKey(len(o.isRewritten))}, o.run.Txn.Gateway
 		if !o.isInline() {
 			spans = append(spans, span)
 			continue
 		}
-		inlineChunks[gateway] = cmp.Or(inlineChunks[gateway], new(kv.Cover))
+		inlineChunks[gateway] = cmp.Or(inlineChunks[gateway], new(kvkey.Cover))
 		inlineChunks[gateway].Add(span.Start)
 		inlineChunks[gateway].Add(span.End)
 	}
@@ -142,13 +144,13 @@ func (t *Table) overlapsEarlierOverlay(o *overlay) bool {
 
 // rewriteSpans applies every chunk of overlays that must precede a later change of spans, which are sorted
 // and disjoint.
-func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
+func (t *Table) rewriteSpans(overlays []*overlay, spans []kvkey.Span) error {
 	for position, o := range overlays {
 		indexes := o.listAffectedChunks(spans)
 		if len(indexes) == 0 {
 			continue
 		}
-		chunks, chunkSpans := make([]chunkID, len(indexes)), make([]kv.Span, len(indexes))
+		chunks, chunkSpans := make([]chunkID, len(indexes)), make([]kvkey.Span, len(indexes))
 		for i, index := range indexes {
 			chunks[i], chunkSpans[i] = chunkID{o, index}, o.getChunkSpan(index)
 		}
@@ -164,12 +166,12 @@ func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
 }
 
 // listAffectedChunks returns the sorted indexes of the remaining chunks that overlap spans.
-func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
+func (o *overlay) listAffectedChunks(spans []kvkey.Span) (indexes []int) {
 	affected := selectOverlapping(spans, o.span)
 	// A late copy of a StageRequest, or the clearing of one, must not bring back or remove a chunk in use.
 	stagingChanges := selectOverlapping(spans, protocol.GetStagingSpan(o.run.Txn))
 	if len(stagingChanges) > 0 {
-		affected = []kv.Span{o.span}
+		affected = []kvkey.Span{o.span}
 	}
 	for _, span := range affected {
 		for index, last := o.findChunks(span); index <= last; index++ {
@@ -182,7 +184,7 @@ func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
 }
 
 // selectOverlapping returns those of the sorted, disjoint spans that overlap target.
-func selectOverlapping(spans []kv.Span, target kv.Span) []kv.Span {
+func selectOverlapping(spans []kvkey.Span, target kvkey.Span) []kvkey.Span {
 	first := sort.Search(len(spans), func(i int) bool { return bytes.Compare(spans[i].Start, target.Start) >= 0 })
 	end := first
 	if first > 0 && spans[first-1].Contains(target.Start) {
@@ -194,11 +196,11 @@ func selectOverlapping(spans []kv.Span, target kv.Span) []kv.Span {
 	return spans[first:end]
 }
 
-func (o *overlay) getChunkSpan(index int) kv.Span {
+func (o *overlay) getChunkSpan(index int) kvkey.Span {
 	if starts := o.run.ChunkStarts; index+1 < len(starts) {
-		return kv.Span{Start: starts[index], End: starts[index+1]}
+		return kvkey.Span{Start: starts[index], End: starts[index+1]}
 	}
-	return kv.Span{Start: o.run.ChunkStarts[index], End: o.span.End}
+	return kvkey.Span{Start: o.run.ChunkStarts[index], End: o.span.End}
 }
 
 // rewriteChunks applies and deletes one batch of chunks that overlap none of an earlier overlay, and
@@ -252,7 +254,7 @@ func (t *Table) applyChunk(id chunkID, chunks *storage.AscendingReader, batch *s
 	}
 	reader, buffer := protocol.ChunkReader{Rest: chunk, Key: make([]byte, 0, 64)}, make([]byte, 0, 1<<10)
 	hasChange := reader.Next()
-	write := func(stored kv.Row) {
+	write := func(stored kvrow.Row) {
 		if row := reader.Apply(buffer, stored); row != nil {
 			batch.Put(reader.Key, o.timestamp, row)
 		} else {
@@ -266,7 +268,7 @@ func (t *Table) applyChunk(id chunkID, chunks *storage.AscendingReader, batch *s
 	if hasChange {
 		// A wider span would make each chunk's scan skip the tombstones of the whole remaining run.
 		span := o.getChunkSpan(index)
-		err = t.store.BypassCache().Scan(span, false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
+		err = t.store.BypassCache().Scan(span, false, func(key []byte, stored kvrow.Row, _ hlc.Timestamp) bool {
 			for hasChange && bytes.Compare(reader.Key, key) < 0 {
 				write(nil)
 			}

@@ -6,17 +6,18 @@ import (
 	"testing"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func TestSelectOverlappingMatchesALinearSearch(t *testing.T) {
-	newSpan := func(start, end int) kv.Span { return kv.Span{Start: newKey(start), End: newKey(end)} }
-	spans := []kv.Span{{Start: newKey(1)}, newSpan(2, 5), newSpan(5, 6), {Start: newKey(6)}, newSpan(8, 10)}
+	newSpan := func(start, end int) kvkey.Span { return kvkey.Span{Start: newKey(start), End: newKey(end)} }
+	spans := []kvkey.Span{{Start: newKey(1)}, newSpan(2, 5), newSpan(5, 6), {Start: newKey(6)}, newSpan(8, 10)}
 	for start := range keyCount {
 		for end := start + 1; end <= keyCount; end++ {
 			target := newSpan(start, end)
-			expected := slices.DeleteFunc(slices.Clone(spans), func(span kv.Span) bool { return !span.Overlaps(target) })
+			expected := slices.DeleteFunc(slices.Clone(spans), func(span kvkey.Span) bool { return !span.Overlaps(target) })
 			selected := selectOverlapping(spans, target)
 			if !reflect.DeepEqual(selected, expected) {
 				t.Errorf("keys %d to %d: got %v, expected %v", start, end, selected, expected)
@@ -29,7 +30,7 @@ func TestSelectOverlappingMatchesALinearSearch(t *testing.T) {
 func BenchmarkFlushBesideOverlays(b *testing.B) {
 	table := openTable(b)
 	newWrite := func(index uint32, number int) protocol.Write {
-		return protocol.Write{Key: newBenchmarkKey(index, uint64(number)), Changed: kv.AllColumns, Value: kv.NewRow(nil)}
+		return protocol.Write{Key: newBenchmarkKey(index, uint64(number)), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil)}
 	}
 	var now hlc.Timestamp
 	for number := range 500 {

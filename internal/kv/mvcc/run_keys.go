@@ -2,12 +2,12 @@ package mvcc
 
 import (
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // MayRunChange reports whether run, which overlaps span, has a key in it (S31). A chunk that cannot be read has every key.
-func (t *Table) MayRunChange(run *protocol.Run, span kv.Span) bool {
+func (t *Table) MayRunChange(run *protocol.Run, span kvkey.Span) bool {
 	o := overlay{version: version{timestamp: hlc.MaxTimestamp}, run: run}
 	index := o.findChunk(span.Start)
 	if index < 0 || index+1 < len(run.ChunkStarts) && span.Contains(run.ChunkStarts[index+1]) {

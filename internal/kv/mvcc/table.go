@@ -19,6 +19,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -33,7 +35,7 @@ type Table struct {
 
 	// slab holds the histories and all that they own. No method returns memory of it.
 	slab    arena.Slab
-	indexes kv.IndexMap[index]
+	indexes kvkey.IndexMap[index]
 	intents intentSet
 	// overlays is sorted by timestamp.
 	overlays []*overlay
@@ -67,7 +69,7 @@ func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
 func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
 	t.slab, t.intents = arena.Slab{}, intentSet{}
-	t.indexes, t.overlays, t.pendingRuns = kv.IndexMap[index]{}, nil, nil
+	t.indexes, t.overlays, t.pendingRuns = kvkey.IndexMap[index]{}, nil, nil
 	t.buckets, t.byteCount = map[int64]*bucket{}, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
 	t.publishedOverlays.Store(nil)
@@ -132,7 +134,7 @@ func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOr
 // FindNextChange returns the lowest timestamp above after at which columns of span change, or at
 // which a non-global intent may change them; hlc.MaxTimestamp if there is none. It sees only
 // changes above GetThreshold.
-func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
+func (t *Table) FindNextChange(span kvkey.Span, columns kvrow.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
 	next := t.findNextRunChange(span, columns, after)
 	for row := range t.listHistories(span, false) {
 		next = min(next, row.findNextChange(columns, after))
@@ -144,7 +146,7 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 }
 
 // findNextRunChange is FindNextChange for the writes that no history shows.
-func (t *Table) findNextRunChange(span kv.Span, columns kv.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
+func (t *Table) findNextRunChange(span kvkey.Span, columns kvrow.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
 	next := hlc.MaxTimestamp
 	for _, o := range t.listOverlays(span) {
 		if o.timestamp > after && o.changed&columns != 0 && t.MayRunChange(o.run, span) {
@@ -161,7 +163,7 @@ func (t *Table) findNextRunChange(span kv.Span, columns kv.ColumnSet, after hlc.
 
 // CountDeltas returns the number of committed escrow changes of key above after that are in memory. It
 // returns zero if none of those in memory changes one of columns.
-func (t *Table) CountDeltas(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int {
+func (t *Table) CountDeltas(key []byte, columns kvrow.ColumnSet, after hlc.Timestamp) int {
 	row := t.findHistory(key)
 	if row == nil || row.deltas == nil || row.deltas.columns&columns == 0 {
 		return 0

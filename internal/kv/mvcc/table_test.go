@@ -7,15 +7,17 @@ import (
 	"testing"
 
 	"regionsql/internal/base/latch"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
 const keyCount = 12
 
-var testPrefix = slices.Clip(kv.AppendIndexPrefix(nil, kv.Partition{Home: 1}, kv.FirstUserKeyspace, 1))
+var testPrefix = slices.Clip(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1}, kvkey.FirstUserKeyspace, 1))
 
 func newKey(index int) []byte { return append(testPrefix, byte(index)) }
 
@@ -27,14 +29,14 @@ type timedWrite struct {
 // model keeps every write, in timestamp order.
 type model []timedWrite
 
-func (m model) getRow(key []byte, timestamp hlc.Timestamp) (row kv.Row) {
+func (m model) getRow(key []byte, timestamp hlc.Timestamp) (row kvrow.Row) {
 	for _, write := range m {
 		switch {
 		case write.timestamp > timestamp || !bytes.Equal(write.Key, key):
 		case write.Kind == protocol.Add:
-			row = kv.ApplyDelta(nil, row, write.Value)
+			row = kvrow.ApplyDelta(nil, row, write.Value)
 		case write.Kind == protocol.Patch:
-			row = kv.ReplaceColumns(nil, row, write.Value, write.Changed)
+			row = kvrow.ReplaceColumns(nil, row, write.Value, write.Changed)
 		default:
 			row = write.Value
 		}
@@ -43,25 +45,25 @@ func (m model) getRow(key []byte, timestamp hlc.Timestamp) (row kv.Row) {
 }
 
 func (m model) generateWrite(random *rand.Rand, timestamp hlc.Timestamp) timedWrite {
-	write := timedWrite{protocol.Write{Key: newKey(random.IntN(keyCount)), Changed: kv.AllColumns}, timestamp}
+	write := timedWrite{protocol.Write{Key: newKey(random.IntN(keyCount)), Changed: kvrow.AllColumns}, timestamp}
 	switch choice := random.IntN(10); {
 	case choice < 6 && m.getRow(write.Key, timestamp) != nil:
-		column := kv.ColumnID(1 + random.IntN(2))
-		write.Kind, write.Changed, write.Value = protocol.Add, column.Set(), kv.NewRow(nil).AppendInt(column, random.Int64N(21)-10)
-		if write.Key[kv.IndexPrefixLength]%2 == 0 {
+		column := kvrow.ColumnID(1 + random.IntN(2))
+		write.Kind, write.Changed, write.Value = protocol.Add, column.Set(), kvrow.NewRow(nil).AppendInt(column, random.Int64N(21)-10)
+		if write.Key[kvkey.IndexPrefixLength]%2 == 0 {
 			write.Kind = protocol.Patch
 		}
 	case choice < 9:
-		write.Value = kv.NewRow(nil).AppendInt(1, random.Int64N(100)).AppendInt(2, 0).AppendBytes(3, []byte("text"))
+		write.Value = kvrow.NewRow(nil).AppendInt(1, random.Int64N(100)).AppendInt(2, 0).AppendBytes(3, []byte("text"))
 	}
 	return write
 }
 
 func checkReads(t *testing.T, table *Table, expected model, timestamp hlc.Timestamp, random *rand.Rand) {
 	t.Helper()
-	probe := Probe{Columns: kv.AllColumns, Timestamp: timestamp}
-	scanned := map[string]kv.Row{}
-	cursors := []protocol.Cursor{{Span: kv.PrefixSpan(testPrefix), Reverse: random.IntN(2) == 0, Limit: 1 + random.IntN(5)}}
+	probe := Probe{Columns: kvrow.AllColumns, Timestamp: timestamp}
+	scanned := map[string]kvrow.Row{}
+	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(testPrefix), Reverse: random.IntN(2) == 0, Limit: 1 + random.IntN(5)}}
 	var lastKey []byte
 	for cursor := &cursors[0]; cursor.Span.Start != nil; {
 		var fetched Fetched
@@ -99,7 +101,7 @@ func TestTableMatchesModel(t *testing.T) {
 	defer engine.Close()
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		store := engine.Group(kv.GroupID(seed + 2))
+		store := engine.Group(clusterid.GroupID(seed + 2))
 		table := NewTable(store, new(latch.Latch))
 		table.Reset(0)
 		install := func(writes model) {

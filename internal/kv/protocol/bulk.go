@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/transport"
 )
 
@@ -14,17 +15,17 @@ import (
 // chunk as one row under a staging key, which no reader sees. The commit only names them, by a Run.
 
 // StagingSpan holds all staging keys: an index prefix that no partition uses, a TxnID and a number.
-var StagingSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 0))
+var StagingSpan = kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 0xFF}, 0, 0))
 
 // RunDescriptorSpan holds the committed runs whose chunks are not all applied to the stored rows.
-var RunDescriptorSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 1))
+var RunDescriptorSpan = kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 0xFF}, 0, 1))
 
 // GetStagingSpan returns the span of txn's chunks.
-func GetStagingSpan(txn TxnID) kv.Span { return kv.PrefixSpan(getStagingPrefix(txn)) }
+func GetStagingSpan(txn TxnID) kvkey.Span { return kvkey.PrefixSpan(getStagingPrefix(txn)) }
 
 // getStagingPrefix returns a prefix with the capacity of a whole key.
 func getStagingPrefix(txn TxnID) []byte {
-	prefix := append(make([]byte, 0, kv.IndexPrefixLength+4+8+8), StagingSpan.Start...)
+	prefix := append(make([]byte, 0, kvkey.IndexPrefixLength+4+8+8), StagingSpan.Start...)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(prefix, uint32(txn.Gateway)), uint64(txn.Start))
 }
 
@@ -35,13 +36,13 @@ func GetStagingKey(txn TxnID, chunkNumber int) []byte {
 
 // ParseStagingKey returns the transaction of a staging key.
 func ParseStagingKey(key []byte) TxnID {
-	key = key[kv.IndexPrefixLength:]
-	return TxnID{kv.NodeID(binary.BigEndian.Uint32(key)), hlc.Timestamp(binary.BigEndian.Uint64(key[4:]))}
+	key = key[kvkey.IndexPrefixLength:]
+	return TxnID{clusterid.NodeID(binary.BigEndian.Uint32(key)), hlc.Timestamp(binary.BigEndian.Uint64(key[4:]))}
 }
 
 // Run names consecutive chunks, whose keys lie in one index from Write.Key up to End.
 type Run struct {
-	Group            kv.GroupID
+	Group            clusterid.GroupID
 	Txn              TxnID
 	FirstChunkNumber int
 	// ChunkStarts holds the first key of each chunk.
@@ -64,30 +65,30 @@ func (r *Run) Code(c *codec.Codec) {
 
 // GetDescriptorKey returns the run's key in RunDescriptorSpan.
 func (r *Run) GetDescriptorKey() []byte {
-	return slices.Concat(RunDescriptorSpan.Start, GetStagingKey(r.Txn, r.FirstChunkNumber)[kv.IndexPrefixLength:])
+	return slices.Concat(RunDescriptorSpan.Start, GetStagingKey(r.Txn, r.FirstChunkNumber)[kvkey.IndexPrefixLength:])
 }
 
 // StageRequest stores consecutive chunks. It is idempotent.
 type StageRequest struct {
-	Group            kv.GroupID
+	Group            clusterid.GroupID
 	Txn              TxnID
 	FirstChunkNumber int
 	Chunks           [][]byte
 }
 
 // GetSpan returns the span from the first key of the first chunk to that of the last one.
-func (r *StageRequest) GetSpan() kv.Span {
+func (r *StageRequest) GetSpan() kvkey.Span {
 	if len(r.Chunks) == 0 {
-		return kv.Span{}
+		return kvkey.Span{}
 	}
 	first, last := ChunkReader{Rest: r.Chunks[0]}, ChunkReader{Rest: r.Chunks[len(r.Chunks)-1]}
 	first.Next()
 	last.Next()
-	return kv.Span{Start: first.Key, End: append(last.Key, 0)}
+	return kvkey.Span{Start: first.Key, End: append(last.Key, 0)}
 }
 
 // Route implements Request.
-func (r *StageRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodStage }
+func (r *StageRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodStage }
 
 // Code implements codec.Message.
 func (r *StageRequest) Code(c *codec.Codec) {

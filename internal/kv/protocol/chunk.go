@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A chunk is a list of changes in key order. Each is four fields of package codec:
@@ -24,8 +25,8 @@ func AppendToChunk(chunk, previousKey []byte, write *Write) []byte {
 	for shared < min(len(previousKey), len(write.Key)) && previousKey[shared] == write.Key[shared] {
 		shared++
 	}
-	if write.Changed&kv.Existence == 0 {
-		fields = kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
+	if write.Changed&kvrow.Existence == 0 {
+		fields = kvrow.ReplaceColumns(nil, nil, write.Value, write.Changed)
 	}
 	chunk = appendField(binary.AppendUvarint(chunk, uint64(shared)), write.Key[shared:])
 	return appendField(binary.AppendVarint(chunk, int64(write.Changed)), fields)
@@ -52,8 +53,8 @@ type ChunkReader struct {
 	Rest []byte
 	// Key is the current key. Next overwrites it.
 	Key     []byte
-	changed kv.ColumnSet
-	fields  kv.Row
+	changed kvrow.ColumnSet
+	fields  kvrow.Row
 }
 
 // Next advances to the next change. Rest is not empty after a false result if the chunk is malformed.
@@ -69,21 +70,21 @@ func (r *ChunkReader) Next() bool {
 	}
 	fields, rest, isValid := cutField(rest[offset:])
 	if isValid {
-		r.Rest, r.Key, r.changed, r.fields = rest, append(r.Key[:shared], suffix...), kv.ColumnSet(changed), fields
+		r.Rest, r.Key, r.changed, r.fields = rest, append(r.Key[:shared], suffix...), kvrow.ColumnSet(changed), fields
 	}
 	return isValid
 }
 
 // ReplacesRow reports whether the current change is an insertion or a deletion.
-func (r *ChunkReader) ReplacesRow() bool { return r.changed&kv.Existence != 0 }
+func (r *ChunkReader) ReplacesRow() bool { return r.changed&kvrow.Existence != 0 }
 
 // Apply returns row after the current change, in buffer's capacity or in the chunk. Applying a change
 // twice has no further effect.
-func (r *ChunkReader) Apply(buffer []byte, row kv.Row) kv.Row {
+func (r *ChunkReader) Apply(buffer []byte, row kvrow.Row) kvrow.Row {
 	if r.ReplacesRow() {
 		return r.fields
 	}
-	return kv.ReplaceColumns(slices.Grow(buffer, len(row)+len(r.fields)), row, r.fields, r.changed)
+	return kvrow.ReplaceColumns(slices.Grow(buffer, len(row)+len(r.fields)), row, r.fields, r.changed)
 }
 
 // RunBuilder divides replacements in one index, in increasing key order, into the chunks of a Run.
@@ -94,7 +95,7 @@ type RunBuilder struct {
 	ByteCount int
 
 	chunkStarts    [][]byte
-	changed        kv.ColumnSet
+	changed        kvrow.ColumnSet
 	chunk, lastKey []byte
 }
 
@@ -145,13 +146,13 @@ func (w *Write) ListInlineChunks(yield func(Write) bool) {
 	for number, rest := w.Run.FirstChunkNumber, []byte(w.Value); len(rest) > 0; number++ {
 		chunk, next, isValid := cutField(rest)
 		invariant.Assert(isValid, "an inline run is a list of chunks")
-		if rest = next; !yield(Write{Key: GetStagingKey(w.Run.Txn, number), Changed: kv.AllColumns, Value: chunk}) {
+		if rest = next; !yield(Write{Key: GetStagingKey(w.Run.Txn, number), Changed: kvrow.AllColumns, Value: chunk}) {
 			return
 		}
 	}
 }
 
 // NewClear returns the write that deletes all rows of span, which lies in one index: a run without chunks.
-func NewClear(span kv.Span) Write {
-	return Write{Key: span.Start, Kind: Bulk, Changed: kv.AllColumns, Run: &Run{End: span.End}}
+func NewClear(span kvkey.Span) Write {
+	return Write{Key: span.Start, Kind: Bulk, Changed: kvrow.AllColumns, Run: &Run{End: span.End}}
 }

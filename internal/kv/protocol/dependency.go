@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 )
 
@@ -11,7 +11,7 @@ import (
 // the earlier assignments of those columns have released their locks (S17). The response Blocked asks for
 // the request again once Response.Timestamp is settled.
 type DependencyRequest struct {
-	Group           kv.GroupID
+	Group           clusterid.GroupID
 	Txn             TxnID
 	Attempt         AttemptNumber
 	CommitTimestamp hlc.Timestamp
@@ -20,7 +20,9 @@ type DependencyRequest struct {
 }
 
 // Route implements Request.
-func (r *DependencyRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodDependency }
+func (r *DependencyRequest) Route() (clusterid.GroupID, transport.Method) {
+	return r.Group, MethodDependency
+}
 
 // Code implements codec.Message.
 func (r *DependencyRequest) Code(c *codec.Codec) {

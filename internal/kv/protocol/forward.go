@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/transport"
@@ -10,7 +11,7 @@ import (
 // ForwardRequest carries a statement to the gateway on the leader of Group. The result is the only
 // element of Response.Rows.
 type ForwardRequest struct {
-	Group     kv.GroupID
+	Group     clusterid.GroupID
 	Statement []byte
 	// SentAt and the sender form the kv.ForwardID.
 	SentAt hlc.Timestamp
@@ -20,7 +21,7 @@ type ForwardRequest struct {
 }
 
 // Route implements Request.
-func (r *ForwardRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodForward }
+func (r *ForwardRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodForward }
 
 // Code implements codec.Message.
 func (r *ForwardRequest) Code(c *codec.Codec) {
@@ -33,12 +34,14 @@ func (r *ForwardRequest) Code(c *codec.Codec) {
 // ReceiptRequest asks what became of a forwarded write (S28). Committed has the commit timestamp, and the result of the
 // kv.Receipt as the only element of Response.Rows. After Aborted the write never commits.
 type ReceiptRequest struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	ID    kv.ForwardID
 }
 
 // Route implements Request.
-func (r *ReceiptRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodFindReceipt }
+func (r *ReceiptRequest) Route() (clusterid.GroupID, transport.Method) {
+	return r.Group, MethodFindReceipt
+}
 
 // Code implements codec.Message.
 func (r *ReceiptRequest) Code(c *codec.Codec) {

@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var messageTypes = []codec.Message{
@@ -38,7 +39,7 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 	case kind == reflect.Slice:
 		length := 2
 		if value.Type().Elem().Kind() == reflect.Uint8 {
-			length = kv.IndexPrefixLength
+			length = kvkey.IndexPrefixLength
 		}
 		value.Set(reflect.MakeSlice(value.Type(), length, length))
 		for i := range length {
@@ -84,9 +85,9 @@ func FuzzDecodeMessage(f *testing.F) {
 
 // FuzzChunkReader checks that no chunk panics, and that each change consumes input.
 func FuzzChunkReader(f *testing.F) {
-	row := kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, []byte("text"))
-	first := AppendToChunk(nil, nil, &Write{Key: []byte("key1"), Changed: kv.AllColumns})
-	f.Add(AppendToChunk(first, []byte("key1"), &Write{Key: []byte("key2"), Changed: kv.ColumnID(2).Set(), Value: row}))
+	row := kvrow.NewRow(nil).AppendInt(1, 5).AppendBytes(2, []byte("text"))
+	first := AppendToChunk(nil, nil, &Write{Key: []byte("key1"), Changed: kvrow.AllColumns})
+	f.Add(AppendToChunk(first, []byte("key1"), &Write{Key: []byte("key2"), Changed: kvrow.ColumnID(2).Set(), Value: row}))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		for reader := (ChunkReader{Rest: chunk}); reader.Next(); chunk = reader.Rest {
 			if reader.Apply(nil, row); len(reader.Rest) >= len(chunk) {

@@ -3,7 +3,7 @@ package protocol
 import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // JoinedRows is the successful response to the read of Keys that a ReadRequest.Join asks for. That read
@@ -11,7 +11,7 @@ import (
 type JoinedRows struct {
 	Keys [][]byte
 	// The rest are the fields of that Response.
-	Rows                       []kv.Row
+	Rows                       []kvrow.Row
 	LastChange, SkippedPrepare hlc.Timestamp
 }
 

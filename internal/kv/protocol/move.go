@@ -4,8 +4,9 @@ import (
 	"cmp"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/transport"
 )
 
@@ -48,17 +49,17 @@ func (p *MovePosition) Code(c *codec.Codec) {
 // MoveRequest is one step of moving a span of routing keys between groups. The response is Expired
 // if the group has applied a later step.
 type MoveRequest struct {
-	Group    kv.GroupID
+	Group    clusterid.GroupID
 	Step     MoveStep
 	Position MovePosition
-	Span     kv.Span
+	Span     kvkey.Span
 	Writes   []Write
 	// ChangesSince, for MoveAcquire, is the timestamp above which every change has been imported.
 	ChangesSince hlc.Timestamp
 }
 
 // Route implements Request.
-func (r *MoveRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodMove }
+func (r *MoveRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodMove }
 
 // Code implements codec.Message.
 func (r *MoveRequest) Code(c *codec.Codec) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // ReadMemory names the arenas for the parts of a read's response. A nil arena stands for the heap.
@@ -12,7 +13,7 @@ import (
 // it has finished with that part of its responses.
 type ReadMemory struct {
 	Responses *arena.Arena[Response]
-	Rows      *arena.Arena[kv.Row]
+	Rows      *arena.Arena[kvrow.Row]
 	Pages     *arena.Arena[Page]
 	Pairs     *arena.Arena[kv.Pair]
 	// Bytes holds keys, rows and page boundaries.
@@ -24,7 +25,7 @@ func NewReadMemory() *ReadMemory {
 	var m struct {
 		ReadMemory
 		responses arena.Arena[Response]
-		rows      arena.Arena[kv.Row]
+		rows      arena.Arena[kvrow.Row]
 		pages     arena.Arena[Page]
 		pairs     arena.Arena[kv.Pair]
 		bytes     arena.Arena[byte]

@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
@@ -16,7 +19,7 @@ const MaxInlineScanRows = 128
 
 // Cursor asks for one page of a span.
 type Cursor struct {
-	Span    kv.Span
+	Span    kvkey.Span
 	Reverse bool
 	// Limit is the positive maximum number of rows.
 	Limit int
@@ -30,11 +33,11 @@ func (s *Cursor) Code(c *codec.Codec) {
 }
 
 // Split divides the span at a page's boundary. rest is the zero Span if boundary is nil.
-func (s *Cursor) Split(boundary []byte) (covered, rest kv.Span) {
+func (s *Cursor) Split(boundary []byte) (covered, rest kvkey.Span) {
 	if boundary == nil {
-		return s.Span, kv.Span{}
+		return s.Span, kvkey.Span{}
 	}
-	lower, upper := kv.Span{Start: s.Span.Start, End: boundary}, kv.Span{Start: boundary, End: s.Span.End}
+	lower, upper := kvkey.Span{Start: s.Span.Start, End: boundary}, kvkey.Span{Start: boundary, End: s.Span.End}
 	if s.Reverse {
 		return upper, lower
 	}
@@ -60,11 +63,11 @@ func (s *Cursor) Precedes(key, other []byte) bool {
 // ReadRequest reads Keys and Cursors, and verifies that Checks are the same at Timestamp.
 // A request that locks ignores the timestamps and reads at the leader's clock.
 type ReadRequest struct {
-	Group   kv.GroupID
+	Group   clusterid.GroupID
 	Keys    [][]byte
 	Cursors []Cursor
 	Checks  []Read
-	Columns kv.ColumnSet
+	Columns kvrow.ColumnSet
 	// Join lets another node add Response.Joined to the pages of Cursors.
 	Join kv.IndexJoin
 
@@ -85,15 +88,15 @@ type ReadRequest struct {
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
 	LockRows kv.LockPolicy
 	// UsedColumns, unless empty, let LockRows on one key lock only those columns, beside escrow holds.
-	UsedColumns kv.ColumnSet
+	UsedColumns kvrow.ColumnSet
 	// Guards and Constraints may accompany LockRows on one key. If one is certainly false, the response may be
 	// NoRow or Violated, as for an EscrowRequest, without a lock.
 	Guards, Constraints []kv.Condition
 	// LockShared takes a shared lock on Columns of each of Keys and of each covered span.
 	LockShared bool
-	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
+	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kvkey.CoverKeys(Keys).
 	LockSpans bool
-	// IsSparse restricts LockSpans to Keys and to the whole spans of Cursors, which are results of kv.PrefixSpan (S31).
+	// IsSparse restricts LockSpans to Keys and to the whole spans of Cursors, which are results of kvkey.PrefixSpan (S31).
 	IsSparse bool
 	// Predicate restricts the locks of Cursors to the rows that match it (S30). The pages have the other rows too.
 	Predicate kv.Predicate
@@ -130,7 +133,7 @@ func (r *ReadRequest) SuitsFollower() bool {
 }
 
 // Route implements Request.
-func (r *ReadRequest) Route() (kv.GroupID, transport.Method) {
+func (r *ReadRequest) Route() (clusterid.GroupID, transport.Method) {
 	if r.ExpectsWait {
 		return r.Group, MethodContendedRead
 	}
@@ -180,9 +183,9 @@ func (r *ReadRequest) GetFirstKey() []byte {
 }
 
 // Spans iterates over everything that the request examines.
-func (r *ReadRequest) Spans(yield func(kv.Span) bool) {
+func (r *ReadRequest) Spans(yield func(kvkey.Span) bool) {
 	for _, key := range r.Keys {
-		if !yield(kv.Span{Start: key}) {
+		if !yield(kvkey.Span{Start: key}) {
 			return
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
@@ -15,12 +17,12 @@ import (
 // replica keeps neither it nor its lists: only keys, rows and holds, and none of a read without locks.
 type Request interface {
 	codec.Message
-	Route() (kv.GroupID, transport.Method)
+	Route() (clusterid.GroupID, transport.Method)
 }
 
 // EscrowRequest takes an escrow lock for Write (S11).
 type EscrowRequest struct {
-	Group kv.GroupID
+	Group clusterid.GroupID
 	Txn   TxnID
 	Write Write
 	// Thresholds become constraints of the hold, as Hold.AddThresholds says. Response.Rows has the row that
@@ -28,7 +30,7 @@ type EscrowRequest struct {
 	Thresholds []kv.Condition
 	// ReadColumns are share-locked with a grant, logged with Attempt and returned in Response.Rows, unless
 	// that would have to wait.
-	ReadColumns kv.ColumnSet
+	ReadColumns kvrow.ColumnSet
 	// ReadsAtCommit asks for Inapplicable if a prepare with a Read of the row AtCommit would now be refused.
 	ReadsAtCommit bool
 	// AddsUpdateLock first waits for a lock that excludes other update locks and exclusive locks, but no hold.
@@ -53,7 +55,7 @@ func (r *EscrowRequest) GetPrepare() PrepareRequest {
 }
 
 // Route implements Request.
-func (r *EscrowRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodEscrow }
+func (r *EscrowRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodEscrow }
 
 // Code implements codec.Message.
 func (r *EscrowRequest) Code(c *codec.Codec) {
@@ -94,13 +96,13 @@ func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m 
 
 // PrepareRequest locks and validates a transaction's share of a regional group, and logs it (S7).
 type PrepareRequest struct {
-	Group        kv.GroupID
+	Group        clusterid.GroupID
 	Txn          TxnID
 	Attempt      AttemptNumber
 	Mode         PrepareMode
-	Participants []kv.GroupID
+	Participants []clusterid.GroupID
 	// Dependent, if set, has logged the attempt in mode Dependent. It needs the outcome, but has no say in it.
-	Dependent kv.GroupID
+	Dependent clusterid.GroupID
 	// Receipt is set in one prepare of a forwarded statement (S28). It is immutable.
 	Receipt *kv.Receipt
 	// ValidThrough is the highest prepare timestamp of a OnePhase or Parallel attempt (S8).
@@ -124,7 +126,7 @@ func (r *PrepareRequest) WritesKey(key []byte) bool {
 }
 
 // Route implements Request.
-func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodPrepare }
+func (r *PrepareRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodPrepare }
 
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
@@ -153,7 +155,7 @@ func (r *PrepareRequest) Code(c *codec.Codec) {
 // QueryRequest asks what became of a OnePhase or Parallel attempt. The leader answers Aborted only
 // once its clock has passed ValidThrough, which fences a prepare that is still in transit (S14).
 type QueryRequest struct {
-	Group   kv.GroupID
+	Group   clusterid.GroupID
 	Txn     TxnID
 	Attempt AttemptNumber
 	// SentAt precedes every prepare timestamp of the attempt.
@@ -164,7 +166,7 @@ type QueryRequest struct {
 }
 
 // Route implements Request.
-func (r *QueryRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodQuery }
+func (r *QueryRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodQuery }
 
 // Code implements codec.Message.
 func (r *QueryRequest) Code(c *codec.Codec) {
@@ -190,13 +192,15 @@ type CommitRequest struct {
 	// After covers the prepares of the exported participants, and what kv.Txn.RequireExport has added.
 	After ExportDependencies
 	// ExcludedGroups lists the participants that After does not cover.
-	ExcludedGroups []kv.GroupID
+	ExcludedGroups []clusterid.GroupID
 	// IsAligned delays a commit without global writes until its timestamp is just above a multiple of a fixed period.
 	IsAligned bool
 }
 
 // Route implements Request.
-func (*CommitRequest) Route() (kv.GroupID, transport.Method) { return kv.GlobalGroup, MethodCommit }
+func (*CommitRequest) Route() (clusterid.GroupID, transport.Method) {
+	return clusterid.GlobalGroup, MethodCommit
+}
 
 // Code implements codec.Message.
 func (r *CommitRequest) Code(c *codec.Codec) {
@@ -219,7 +223,9 @@ type FenceRequest struct {
 }
 
 // Route implements Request.
-func (*FenceRequest) Route() (kv.GroupID, transport.Method) { return kv.GlobalGroup, MethodFence }
+func (*FenceRequest) Route() (clusterid.GroupID, transport.Method) {
+	return clusterid.GlobalGroup, MethodFence
+}
 
 // Code implements codec.Message.
 func (r *FenceRequest) Code(c *codec.Codec) {
@@ -229,12 +235,12 @@ func (r *FenceRequest) Code(c *codec.Codec) {
 
 // ClearRequest removes a group's rows under an index prefix that is no longer used.
 type ClearRequest struct {
-	Group  kv.GroupID
+	Group  clusterid.GroupID
 	Prefix []byte
 }
 
 // Route implements Request.
-func (r *ClearRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodClear }
+func (r *ClearRequest) Route() (clusterid.GroupID, transport.Method) { return r.Group, MethodClear }
 
 // Code implements codec.Message.
 func (r *ClearRequest) Code(c *codec.Codec) {
@@ -245,7 +251,7 @@ func (r *ClearRequest) Code(c *codec.Codec) {
 // Finish is a gateway's one-way notice of a known outcome to the leader of Groups. Attempts up to
 // Attempt are aborted, except that Attempt itself is committed if CommitTimestamp is set.
 type Finish struct {
-	Groups          []kv.GroupID
+	Groups          []clusterid.GroupID
 	Txn             TxnID
 	Attempt         AttemptNumber
 	CommitTimestamp hlc.Timestamp

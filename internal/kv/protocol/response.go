@@ -6,8 +6,10 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // Status is the outcome of a request. After any but OK, Committed and Unknown, it logged nothing.
@@ -86,7 +88,7 @@ func (p *Page) Code(c *codec.Codec) {
 type Response struct {
 	Status Status
 	// Leader is a hint that accompanies NotLeader.
-	Leader kv.NodeID
+	Leader clusterid.NodeID
 	// Timestamp is that of the read, prepare, commit or conflicting write.
 	Timestamp hlc.Timestamp
 	// LeaderTime is the clock of the regional leader that served a read, or zero.
@@ -104,7 +106,7 @@ type Response struct {
 	// AlignsCommit asks the gateway of a logged global attempt to set CommitRequest.IsAligned.
 	AlignsCommit bool
 	// LockedColumns, unless empty, are the only columns of Rows[0] that a lock protects.
-	LockedColumns kv.ColumnSet
+	LockedColumns kvrow.ColumnSet
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
 	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.
 	LockWait, LagWait time.Duration
@@ -114,7 +116,7 @@ type Response struct {
 	Contested *Read
 	// Blocker, if set, is a transaction whose lock or request has refused a read with kv.LockNoWait.
 	Blocker *TxnID
-	Rows    []kv.Row
+	Rows    []kvrow.Row
 	Pages   []Page
 	Joined  JoinedRows
 }

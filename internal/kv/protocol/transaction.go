@@ -6,13 +6,16 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // TxnID identifies one attempt of a transaction by its gateway and a reading of that node's clock.
 type TxnID struct {
-	Gateway kv.NodeID
+	Gateway clusterid.NodeID
 	Start   hlc.Timestamp
 }
 
@@ -78,7 +81,7 @@ type AttemptNumber uint32
 
 // Participant names one prepare of a transaction.
 type Participant struct {
-	Group   kv.GroupID
+	Group   clusterid.GroupID
 	Attempt AttemptNumber
 }
 
@@ -109,8 +112,8 @@ const AtCommit = hlc.MaxTimestamp
 
 // Read records that a transaction used Columns of the rows in Span as they were at Timestamp.
 type Read struct {
-	Span      kv.Span
-	Columns   kv.ColumnSet
+	Span      kvkey.Span
+	Columns   kvrow.ColumnSet
 	Timestamp hlc.Timestamp
 	// Locked is set if a lock that was granted at Timestamp covers the read.
 	Locked bool
@@ -151,19 +154,19 @@ type Write struct {
 	Kind WriteKind
 	// IsMoved marks a copy or a purge of a move, which feeds omit. It is not encoded.
 	IsMoved bool
-	Changed kv.ColumnSet
-	Value   kv.Row
+	Changed kvrow.ColumnSet
+	Value   kvrow.Row
 	// Hold is set if Kind is Add, and Run if it is Bulk.
 	Hold *Hold
 	Run  *Run
 }
 
 // GetSpan returns the keys that the write may change.
-func (w *Write) GetSpan() kv.Span {
+func (w *Write) GetSpan() kvkey.Span {
 	if w.Kind == Bulk {
-		return kv.Span{Start: w.Key, End: w.Run.End}
+		return kvkey.Span{Start: w.Key, End: w.Run.End}
 	}
-	return kv.Span{Start: w.Key}
+	return kvkey.Span{Start: w.Key}
 }
 
 // Code implements codec.Message.
@@ -180,7 +183,7 @@ func CodeWithoutHold(c *codec.Codec, w *Write) {
 	codec.Uint(c, &w.Kind)
 	codeColumns(c, &w.Changed)
 	codec.Bytes(c, &w.Value)
-	if c.Decoding() && (len(w.Key) < kv.IndexPrefixLength || w.Kind > Patch) {
+	if c.Decoding() && (len(w.Key) < kvkey.IndexPrefixLength || w.Kind > Patch) {
 		c.Fail()
 	}
 	if w.Kind == Bulk {
@@ -192,7 +195,7 @@ func CodeWithoutHold(c *codec.Codec, w *Write) {
 // transaction's own deltas.
 type Hold struct {
 	// Total is the net effect of the transaction's deltas on the row.
-	Total       kv.Row
+	Total       kvrow.Row
 	Guards      []kv.Condition
 	Constraints []kv.Condition
 }
@@ -205,7 +208,7 @@ func (h *Hold) Code(c *codec.Codec) {
 }
 
 // GetColumns returns the columns that a grant depends on.
-func (h *Hold) GetColumns() kv.ColumnSet {
+func (h *Hold) GetColumns() kvrow.ColumnSet {
 	columns := GetConditionColumns(h.Guards) | GetConditionColumns(h.Constraints)
 	for fields := h.Total.Fields(); fields.NextIncrement(); {
 		columns |= fields.Column.Set()
@@ -215,7 +218,7 @@ func (h *Hold) GetColumns() kv.ColumnSet {
 
 // AddThresholds returns a copy of h whose constraints keep each of thresholds as true or false as it is on
 // row, both before and after delta.
-func (h *Hold) AddThresholds(thresholds []kv.Condition, row, delta kv.Row) *Hold {
+func (h *Hold) AddThresholds(thresholds []kv.Condition, row, delta kvrow.Row) *Hold {
 	extended := &Hold{Total: h.Total, Guards: h.Guards, Constraints: slices.Clone(h.Constraints)}
 	for _, threshold := range thresholds {
 		if sumTerms(threshold.Terms, row) < threshold.Minimum {
@@ -228,7 +231,7 @@ func (h *Hold) AddThresholds(thresholds []kv.Condition, row, delta kv.Row) *Hold
 }
 
 // sumTerms treats NULL as zero, and may overflow. The lock table grants no hold in either case.
-func sumTerms(terms []kv.Term, row kv.Row) (sum int64) {
+func sumTerms(terms []kv.Term, row kvrow.Row) (sum int64) {
 	for _, term := range terms {
 		value, _ := row.GetInt(term.Column)
 		sum += term.Coefficient * value
@@ -269,8 +272,8 @@ func ImpliesAll(known, required []kv.Condition) bool {
 }
 
 // GetConditionColumns returns the columns that conditions read.
-func GetConditionColumns(conditions []kv.Condition) kv.ColumnSet {
-	columns := kv.Existence
+func GetConditionColumns(conditions []kv.Condition) kvrow.ColumnSet {
+	columns := kvrow.Existence
 	for _, condition := range conditions {
 		for _, term := range condition.Terms {
 			columns |= term.Column.Set()
@@ -295,11 +298,11 @@ func AddConditions(conditions, added []kv.Condition) []kv.Condition {
 	return conditions
 }
 
-// codeColumns codes the set as a signed integer, so that kv.AllColumns takes one byte.
-func codeColumns(c *codec.Codec, columns *kv.ColumnSet) {
+// codeColumns codes the set as a signed integer, so that kvrow.AllColumns takes one byte.
+func codeColumns(c *codec.Codec, columns *kvrow.ColumnSet) {
 	signed := int64(*columns)
 	codec.Int(c, &signed)
 	if c.Decoding() {
-		*columns = kv.ColumnSet(signed)
+		*columns = kvrow.ColumnSet(signed)
 	}
 }

@@ -5,9 +5,9 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // This file defines how attempts are stored. It is independent of the encoding of protocol.PrepareRequest.
@@ -57,9 +57,9 @@ func codeIdentity(c *codec.Codec, r *protocol.PrepareRequest) {
 // codeStoredRead codes r as a read of its whole span, which is what a new leader locks.
 func codeStoredRead(c *codec.Codec, r *protocol.Read) {
 	r.Span.Code(c)
-	columns := int64(r.Columns) // kv.AllColumns then takes one byte.
+	columns := int64(r.Columns) // kvrow.AllColumns then takes one byte.
 	if codec.Int(c, &columns); c.Decoding() {
-		r.Columns = kv.ColumnSet(columns)
+		r.Columns = kvrow.ColumnSet(columns)
 	}
 	codec.Int(c, &r.Timestamp)
 	codec.Bool(c, &r.Locked)

@@ -2,10 +2,10 @@ package regional
 
 import (
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // Concurrent assignments apply in the order of their commit timestamps, but strict serializability comes
@@ -201,7 +201,7 @@ func (m *Machine) findWriteDependency(write *protocol.Write, order mvcc.CommitOr
 }
 
 // isSingleHoldWithin reports whether txn has announced a single hold, which changes only columns that delta does.
-func (m *Machine) isSingleHoldWithin(txn protocol.TxnID, delta kv.Row) bool {
+func (m *Machine) isSingleHoldWithin(txn protocol.TxnID, delta kvrow.Row) bool {
 	isAnnounced := false
 	for _, logged := range m.attempts[txn] {
 		isAnnounced = isAnnounced || logged.isSingleHold
@@ -214,8 +214,8 @@ func (m *Machine) isSingleHoldWithin(txn protocol.TxnID, delta kv.Row) bool {
 	return isAnnounced
 }
 
-// hasAllColumnsOf compares the fields, which are in column order, because a kv.ColumnSet is not exact.
-func hasAllColumnsOf(delta, other kv.Row) bool {
+// hasAllColumnsOf compares the fields, which are in column order, because a kvrow.ColumnSet is not exact.
+func hasAllColumnsOf(delta, other kvrow.Row) bool {
 	fields := delta.Fields()
 	for expected := other.Fields(); expected.Next(); {
 		for fields.Column != expected.Column {

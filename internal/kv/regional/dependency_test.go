@@ -3,11 +3,13 @@ package regional
 import (
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvrow"
 )
 
 // origin is a time at which timestamp zero is settled.
@@ -41,7 +43,7 @@ func (s assignmentScript) expectReplies(expected ...protocol.Status) {
 	replicatest.ExpectReplies(s.T, &s.State, expected...)
 }
 
-func newDeltaWrite(delta kv.Row, guards ...kv.Condition) protocol.Write {
+func newDeltaWrite(delta kvrow.Row, guards ...kv.Condition) protocol.Write {
 	added, assigned := delta.GetDeltaColumns()
 	hold := &protocol.Hold{Total: delta, Guards: guards}
 	return protocol.Write{Key: testKey, Kind: protocol.Add, Changed: added | assigned, Value: delta, Hold: hold}
@@ -53,9 +55,9 @@ func (s assignmentScript) prepareAssignment(number int, mode protocol.PrepareMod
 }
 
 func (s assignmentScript) proposeAssignment(
-	number int, mode protocol.PrepareMode, participants []kv.GroupID, now hlc.Timestamp,
+	number int, mode protocol.PrepareMode, participants []clusterid.GroupID, now hlc.Timestamp,
 ) {
-	delta := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, kv.NewRow(nil).AppendInt(2, int64(number)))
+	delta := kvrow.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, kvrow.NewRow(nil).AppendInt(2, int64(number)))
 	request := &protocol.PrepareRequest{
 		Txn: getTxnID(number), Attempt: 1, Mode: mode, ValidThrough: origin + 1000, Participants: participants,
 		Writes: []protocol.Write{newDeltaWrite(delta)},
@@ -124,7 +126,7 @@ func TestS17AssignmentWaitsUntilAGlobalOneIsSettled(t *testing.T) {
 }
 
 // commitGlobally logs delta as a global attempt, and commits it at commitTimestamp.
-func (s assignmentScript) commitGlobally(number int, delta kv.Row, commitTimestamp hlc.Timestamp, hasSingleHold bool) {
+func (s assignmentScript) commitGlobally(number int, delta kvrow.Row, commitTimestamp hlc.Timestamp, hasSingleHold bool) {
 	txn, now := getTxnID(number), hlc.Timestamp(100+number)
 	writes := []protocol.Write{newDeltaWrite(delta)}
 	request := &protocol.PrepareRequest{Txn: txn, Attempt: 1, Mode: protocol.Global, Writes: writes}
@@ -137,10 +139,10 @@ func (s assignmentScript) commitGlobally(number int, delta kv.Row, commitTimesta
 }
 
 func TestS17AssignmentSkipsOnlyASingleGlobalHoldOnItsOwnColumns(t *testing.T) {
-	sameColumns := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil)
-	furtherColumn := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil).AppendAssignment(3, nil)
+	sameColumns := kvrow.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil)
+	furtherColumn := kvrow.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil).AppendAssignment(3, nil)
 	for name, test := range map[string]struct {
-		delta                kv.Row
+		delta                kvrow.Row
 		followsAnotherCommit bool
 		expected             protocol.Status
 	}{
@@ -183,7 +185,7 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 			commit(s)
 			// This guard relies on the commit's increment of 7.
 			guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 8}
-			write := newDeltaWrite(kv.NewRow(nil).AppendInt(1, -8), guard)
+			write := newDeltaWrite(kvrow.NewRow(nil).AppendInt(1, -8), guard)
 			request := &protocol.EscrowRequest{Txn: getTxnID(2), Write: write}
 			s.NewEscrow(request, replicatest.Responder).Resume(replicatest.WithLease(origin + 120))
 			s.expectReplies()
@@ -195,7 +197,7 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 
 func TestS17LoneParticipantReportsACommitOnlyWithoutDependencies(t *testing.T) {
 	s := newAssignmentScript(t)
-	alone := []kv.GroupID{testGroup.ID}
+	alone := []clusterid.GroupID{testGroup.ID}
 	s.proposeAssignment(1, protocol.Parallel, alone, 100)
 	s.proposeAssignment(2, protocol.Parallel, nil, 101)
 	s.proposeAssignment(3, protocol.Parallel, alone, 102)

@@ -1,9 +1,9 @@
 package regional
 
 import (
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // ListEntryWrites describes the log entry with data, to which the result refers. It needs no mutex.
@@ -18,7 +18,7 @@ func (m *Machine) ListEntryWrites(data []byte) (entry replica.EntryWrites) {
 			for i := range command.Writes {
 				write := &command.Writes[i]
 				if write.Kind == protocol.Bulk {
-					write.Changed = kv.AllColumns
+					write.Changed = kvrow.AllColumns
 				}
 				entry.Writes = append(entry.Writes, replica.WrittenSpan{Span: write.GetSpan(), Changed: write.Changed})
 			}

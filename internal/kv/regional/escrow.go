@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // escrowOperation serves a protocol.EscrowRequest.
@@ -126,7 +127,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 }
 
 // tryReadColumns adds the request's ReadColumns of committed to the response of a grant, if it can lock them.
-func (o *escrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, response *protocol.Response) {
+func (o *escrowOperation) tryReadColumns(owner *lock.Owner, committed kvrow.Row, response *protocol.Response) {
 	m, span, columns := o.machine, o.request.Write.GetSpan(), o.request.ReadColumns
 	conflict := m.Leader.Locks.Acquire(owner, span, lock.Mode{Shared: columns})
 	if conflict != nil {
@@ -137,11 +138,11 @@ func (o *escrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, re
 	response.LastChange = max(response.LastChange, probe.LastChange, m.Owned.GetChangesSince(span))
 	response.LockedColumns = columns
 	columns |= protocol.GetConditionColumns(o.request.Thresholds)
-	response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, columns)}
+	response.Rows = []kvrow.Row{kvrow.ReplaceColumns(nil, nil, committed, columns)}
 }
 
 // newResponse returns the response for a decision on committed, which latest has read.
-func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
+func (o *escrowOperation) newResponse(status protocol.Status, committed kvrow.Row, latest *mvcc.Probe) *protocol.Response {
 	m, write := o.machine, &o.request.Write
 	response := &protocol.Response{Status: status, Timestamp: latest.Timestamp}
 	switch {
@@ -150,14 +151,14 @@ func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, 
 		response.Status = protocol.Inapplicable
 	case status == protocol.Violated:
 		// The error is computed from the whole row, which must reflect every acknowledged commit.
-		latest.Columns = kv.AllColumns
+		latest.Columns = kvrow.AllColumns
 		m.Versions.Inspect(write.GetSpan(), latest)
 		if !m.IsDecided(latest) {
 			response.Status = protocol.Inapplicable
 		}
-		response.Rows = []kv.Row{slices.Clone(committed)}
+		response.Rows = []kvrow.Row{slices.Clone(committed)}
 	case status == protocol.OK && len(o.request.Thresholds) > 0:
-		response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, latest.Columns)}
+		response.Rows = []kvrow.Row{kvrow.ReplaceColumns(nil, nil, committed, latest.Columns)}
 	}
 	response.LastChange = max(latest.LastChange, m.Owned.GetChangesSince(write.GetSpan()))
 	return response
@@ -175,17 +176,17 @@ func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.W
 		return false
 	}
 	// Commits within the clock bound may have been acknowledged before the transaction began (S5).
-	uncertain, areBounded := m.Versions.AppendChangeBounds(make([]kv.ChangeBound, 0, 4), write.Key,
+	uncertain, areBounded := m.Versions.AppendChangeBounds(make([]kvrow.ChangeBound, 0, 4), write.Key,
 		write.Hold.GetColumns(), probe.Timestamp, probe.Timestamp.Add(o.request.SnapshotLag+m.MaxOffset))
 	return areBounded && m.Leader.Locks.WouldGrantOn(owner, write, row, uncertain)
 }
 
 // readCommitted returns the row at keys[index] as the lock table needs it at probe.Timestamp, or sets probe.Err.
-func (m *Machine) readCommitted(keys [][]byte, index int, fetched *mvcc.Fetched, probe *mvcc.Probe) kv.Row {
+func (m *Machine) readCommitted(keys [][]byte, index int, fetched *mvcc.Fetched, probe *mvcc.Probe) kvrow.Row {
 	if !m.Versions.IsCurrent(fetched) {
 		probe.Err = m.Versions.Fetch(fetched, keys, nil, hlc.MaxTimestamp)
 	}
-	var committed kv.Row
+	var committed kvrow.Row
 	if probe.Err == nil {
 		committed = m.Versions.Get(keys[index], fetched, index, probe)
 	}

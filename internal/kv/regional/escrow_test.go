@@ -7,14 +7,16 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // The counter is 7 at the snapshot and now. The commits in between may have been acknowledged before the
 // transaction began, so the grant is valid at its snapshot only if the guard is true after each of them.
 func TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt(t *testing.T) {
-	newDelta := func(change int64) protocol.Write { return newDeltaWrite(kv.NewRow(nil).AppendInt(1, change)) }
+	newDelta := func(change int64) protocol.Write { return newDeltaWrite(kvrow.NewRow(nil).AppendInt(1, change)) }
 	newReplacement := func(value int64) protocol.Write {
-		return protocol.Write{Key: testKey, Changed: kv.ColumnID(1).Set(), Value: kv.NewRow(nil).AppendInt(1, value)}
+		return protocol.Write{Key: testKey, Changed: kvrow.ColumnID(1).Set(), Value: kvrow.NewRow(nil).AppendInt(1, value)}
 	}
 	for name, test := range map[string]struct {
 		writes        []protocol.Write
@@ -35,7 +37,7 @@ func TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt(t *testing.T) {
 		}
 		guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 5}
 		request := &protocol.EscrowRequest{
-			Txn: getTxnID(9), Write: newDeltaWrite(kv.NewRow(nil).AppendInt(1, -5), guard), Snapshot: origin + 100,
+			Txn: getTxnID(9), Write: newDeltaWrite(kvrow.NewRow(nil).AppendInt(1, -5), guard), Snapshot: origin + 100,
 		}
 		s.NewEscrow(request, replicatest.Responder).Resume(replicatest.WithLease(origin + 300))
 		replies, _ := s.TakeEffects(nil)
@@ -51,11 +53,11 @@ func TestS11ReadAtCommitAgreesWithRealTime(t *testing.T) {
 	expectPrepare := func(expected protocol.Status) {
 		t.Helper()
 		now += 10
-		read := protocol.Read{Span: kv.Span{Start: testKey}, Columns: kv.AllColumns, Timestamp: protocol.AtCommit}
+		read := protocol.Read{Span: kvkey.Span{Start: testKey}, Columns: kvrow.AllColumns, Timestamp: protocol.AtCommit}
 		request := &protocol.PrepareRequest{
 			Txn: getTxnID(int(now)), Attempt: 1, ValidThrough: hlc.MaxTimestamp,
 			Reads:  []protocol.Read{read},
-			Writes: []protocol.Write{newDeltaWrite(kv.NewRow(nil).AppendInt(1, 1))},
+			Writes: []protocol.Write{newDeltaWrite(kvrow.NewRow(nil).AppendInt(1, 1))},
 		}
 		s.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(origin + now))
 		if expected == protocol.OK {

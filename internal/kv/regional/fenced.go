@@ -3,8 +3,8 @@ package regional
 import (
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -22,7 +22,7 @@ type Outcomes map[AttemptID]hlc.Timestamp
 // AttemptSummary is what one replica knows of an attempt.
 type AttemptSummary struct {
 	// Participants is empty if IsGlobal is set.
-	Participants []kv.GroupID
+	Participants []clusterid.GroupID
 	// IsGlobal is set if the global log decides the attempt.
 	IsGlobal bool
 	// PreparedAt is zero once the group's log has the outcome. CommittedAt is zero unless that is a commit.
@@ -38,7 +38,7 @@ type AttemptSummary struct {
 func (a *attempt) getID() AttemptID { return AttemptID{a.Txn, a.Attempt} }
 
 // listParticipants includes the group of a dependent attempt, which only logs of release 0.3.0 have.
-func (a *attempt) listParticipants() []kv.GroupID {
+func (a *attempt) listParticipants() []clusterid.GroupID {
 	if a.Dependent == 0 {
 		return a.Participants
 	}
@@ -50,7 +50,7 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 	summaries := map[AttemptID]AttemptSummary{}
 	for _, page := range m.outcomes.pages {
 		for commit := range page.listOutcomes {
-			if slices.ContainsFunc(commit.participants, func(group kv.GroupID) bool { return group != m.Group.ID }) {
+			if slices.ContainsFunc(commit.participants, func(group clusterid.GroupID) bool { return group != m.Group.ID }) {
 				summary := AttemptSummary{Participants: commit.participants, CommittedAt: commit.commitTimestamp}
 				summaries[AttemptID{commit.txn, commit.attempt}] = summary
 			}

@@ -4,18 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
 
 var (
-	testGroup = &topology.Group{ID: 2, Partition: kv.Partition{Home: 1, Class: 1}, OwnsPartitionInitially: true}
-	testKey   = append(kv.AppendIndexPrefix(nil, testGroup.Partition, 100, 1), "key"...)
+	testGroup = &topology.Group{ID: 2, Partition: kvkey.Partition{Home: 1, Class: 1}, OwnsPartitionInitially: true}
+	testKey   = append(kvkey.AppendIndexPrefix(nil, testGroup.Partition, 100, 1), "key"...)
 	testTxn   = protocol.TxnID{Gateway: 1, Start: 1}
 )
 
@@ -26,7 +28,7 @@ type testReplica struct {
 	mayHaveDropped bool
 }
 
-func (r *testReplica) FindCommitRecord(protocol.TxnID, kv.GroupID, hlc.Timestamp) (*protocol.CommitRecord, bool) {
+func (r *testReplica) FindCommitRecord(protocol.TxnID, clusterid.GroupID, hlc.Timestamp) (*protocol.CommitRecord, bool) {
 	return nil, r.mayHaveDropped
 }
 
@@ -49,7 +51,7 @@ func newTestLeader(t *testing.T) *testReplica {
 func (r *testReplica) prepareWrite(mode protocol.PrepareMode, now hlc.Timestamp) {
 	request := &protocol.PrepareRequest{
 		Txn: testTxn, Attempt: 1, Mode: mode, ValidThrough: now + 1000,
-		Writes: []protocol.Write{{Key: testKey, Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 7)}},
+		Writes: []protocol.Write{{Key: testKey, Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil).AppendInt(1, 7)}},
 	}
 	r.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))
 }

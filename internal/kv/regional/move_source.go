@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
@@ -44,13 +45,13 @@ type OutgoingMove struct {
 
 // rowChange sums up the commits to a row since it was last copied.
 type rowChange struct {
-	columns kv.ColumnSet
+	columns kvrow.ColumnSet
 	newest  hlc.Timestamp
 }
 
 // runChange is the span of a committed run that has not been copied.
 type runChange struct {
-	span      kv.Span
+	span      kvkey.Span
 	timestamp hlc.Timestamp
 }
 
@@ -81,7 +82,7 @@ func (o *OutgoingMove) Begin(now replica.Instant) (changesSince hlc.Timestamp, i
 func (o *OutgoingMove) Abandon() { o.leadership.outgoing = nil }
 
 // refusesBulk is replica.Leader.RefusesBulk.
-func (m *Machine) refusesBulk(span kv.Span) bool {
+func (m *Machine) refusesBulk(span kvkey.Span) bool {
 	o := m.leadership.outgoing
 	return o != nil && o.refusesBulk && coversKeyOf(o.Span, span)
 }
@@ -92,7 +93,7 @@ func (o *OutgoingMove) DrainBulk(maxWait time.Duration, now hlc.Timestamp) (isDr
 	if o.leadership != o.source.leadership {
 		return false
 	}
-	oldest := o.source.FindOldestBulkUse(func(span kv.Span) bool { return coversKeyOf(o.Span, span) })
+	oldest := o.source.FindOldestBulkUse(func(span kvkey.Span) bool { return coversKeyOf(o.Span, span) })
 	o.refusesBulk = oldest > now.Add(-maxWait)
 	return oldest == hlc.MaxTimestamp && len(o.changedRuns) == 0
 }
@@ -122,11 +123,11 @@ func (o *OutgoingMove) ProposeRelease(responder protocol.Responder, now replica.
 }
 
 // coversKeyOf reports whether moved, a span of routing keys, covers a key of span.
-func coversKeyOf(moved, span kv.Span) bool {
+func coversKeyOf(moved, span kvkey.Span) bool {
 	var startBuffer, endBuffer [64]byte
-	routingSpan := kv.Span{Start: kv.AppendRoutingKey(startBuffer[:0], span.Start)}
+	routingSpan := kvkey.Span{Start: kvkey.AppendRoutingKey(startBuffer[:0], span.Start)}
 	if !span.IsPoint() {
-		routingSpan.End = kv.AppendRoutingKey(endBuffer[:0], span.End)
+		routingSpan.End = kvkey.AppendRoutingKey(endBuffer[:0], span.End)
 	}
 	return moved.Overlaps(routingSpan)
 }
@@ -142,9 +143,9 @@ func (o *OutgoingMove) recordWrites(writes []protocol.Write, commitTimestamp hlc
 			return
 		}
 		if write.Kind == protocol.Bulk {
-			moved, _ := kv.GetIndexSpan(write.Key[:kv.IndexPrefixLength], o.Span)
+			moved, _ := kvkey.GetIndexSpan(write.Key[:kvkey.IndexPrefixLength], o.Span)
 			_, moved, _ = moved.Cut(write.GetSpan())
-			moved = kv.Span{Start: bytes.Clone(moved.Start), End: bytes.Clone(moved.End)}
+			moved = kvkey.Span{Start: bytes.Clone(moved.Start), End: bytes.Clone(moved.End)}
 			o.changedRuns = append(o.changedRuns, runChange{moved, commitTimestamp})
 			continue
 		}
@@ -171,7 +172,7 @@ func (o *OutgoingMove) TakeChanges(minCount int, now hlc.Timestamp) (writes []pr
 }
 
 // TakeChangedSpans is TakeChanges for runs. The spans are sorted and disjoint, and each lies in one index.
-func (o *OutgoingMove) TakeChangedSpans(now hlc.Timestamp) (spans []kv.Span) {
+func (o *OutgoingMove) TakeChangedSpans(now hlc.Timestamp) (spans []kvkey.Span) {
 	slices.SortFunc(o.changedRuns, func(a, b runChange) int { return bytes.Compare(a.span.Start, b.span.Start) })
 	o.changedRuns = slices.DeleteFunc(o.changedRuns, func(change runChange) bool {
 		switch last := len(spans) - 1; {

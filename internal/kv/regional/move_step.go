@@ -3,9 +3,9 @@ package regional
 import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvkey"
 )
 
 // moveCommand logs a step of a move. Its writes become ordinary versions and overlays at timestamp, so flushing,
@@ -28,7 +28,7 @@ func (s *moveCommand) Code(c *codec.Codec) {
 // above the changes that it imports, and above every read that the source served. A purge clears the spans
 // of purged, which the host has listed in this period of leadership. tag is that of a preload, or nil.
 func (m *Machine) ProposeMoveStep(
-	request *protocol.MoveRequest, purged []kv.Span, tag []byte, responder protocol.Responder, now replica.Instant,
+	request *protocol.MoveRequest, purged []kvkey.Span, tag []byte, responder protocol.Responder, now replica.Instant,
 ) {
 	if !now.HasLease {
 		m.Refuse(responder, protocol.NotLeader)
@@ -93,7 +93,7 @@ func (m *Machine) GetReleasedSpans() replica.Ownership { return m.released }
 // releaseMovedLocks releases the transactions that have a lock in a span which the group does not own,
 // and reports whether none is left. Should the span return, such a lock would exempt from validation a
 // row that has changed elsewhere (S11).
-func (m *Machine) releaseMovedLocks(moved kv.Span, now hlc.Timestamp) (areAllReleased bool) {
+func (m *Machine) releaseMovedLocks(moved kvkey.Span, now hlc.Timestamp) (areAllReleased bool) {
 	areAllReleased = true
 	for _, held := range m.Leader.Locks.Describe() {
 		if !coversKeyOf(moved, held.Span) {

@@ -5,8 +5,8 @@ import (
 	"sort"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -16,7 +16,7 @@ const outcomePageSize = 512
 // outcome records that a local transaction committed.
 type outcome struct {
 	outcomeHeader
-	participants []kv.GroupID
+	participants []clusterid.GroupID
 }
 
 type outcomeHeader struct {
@@ -39,7 +39,7 @@ func (o *outcome) Code(c *codec.Codec) {
 
 // isNeeded reports whether a participant may not have logged o yet (S14).
 func (o *outcome) isNeeded(resolved replica.Watermarks) bool {
-	return slices.ContainsFunc(o.participants, func(group kv.GroupID) bool {
+	return slices.ContainsFunc(o.participants, func(group clusterid.GroupID) bool {
 		return resolved[group] < o.commitTimestamp
 	})
 }
@@ -48,7 +48,7 @@ func (o *outcome) isNeeded(resolved replica.Watermarks) bool {
 type outcomePage struct {
 	headers []outcomeHeader
 	// participants holds the lists of all outcomes, in their order.
-	participants []kv.GroupID
+	participants []clusterid.GroupID
 }
 
 func (p *outcomePage) listOutcomes(yield func(outcome) bool) {
@@ -93,7 +93,7 @@ func (l *outcomeLog) appendOutcome(added outcome) {
 	if count := len(l.pages); count == 0 || len(l.pages[count-1].headers) >= outcomePageSize {
 		l.pages = append(l.pages, outcomePage{
 			headers:      make([]outcomeHeader, 0, outcomePageSize),
-			participants: make([]kv.GroupID, 0, outcomePageSize),
+			participants: make([]clusterid.GroupID, 0, outcomePageSize),
 		})
 	}
 	last := &l.pages[len(l.pages)-1]

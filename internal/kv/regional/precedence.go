@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A local transaction may lock a row that global transactions hold in escrow, and is then ordered
@@ -77,7 +78,7 @@ func (m *Machine) setGlobalTxn(owner *lock.Owner, isGlobalTxn bool) {
 // getStableTimestamp returns the timestamp through which no hold of a global transaction changes key.
 func (m *Machine) getStableTimestamp(key []byte, now hlc.Timestamp) hlc.Timestamp {
 	// Commits reach this replica, under its mutex, before the horizon passes them.
-	return min(m.GlobalDecided.Get(), m.Versions.FindNextChange(kv.Span{Start: key}, kv.AllColumns, now)-1)
+	return min(m.GlobalDecided.Get(), m.Versions.FindNextChange(kvkey.Span{Start: key}, kvrow.AllColumns, now)-1)
 }
 
 // AcquirePreceding implements replica.Precedence.

@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var (
@@ -28,9 +30,9 @@ func newLeaderWithCounter(t *testing.T) *testReplica {
 }
 
 func newIncrement(amount int64, constraints ...kv.Condition) protocol.Write {
-	delta := kv.NewRow(nil).AppendInt(1, amount)
+	delta := kvrow.NewRow(nil).AppendInt(1, amount)
 	hold := &protocol.Hold{Total: delta, Constraints: constraints}
-	return protocol.Write{Key: testKey, Kind: protocol.Add, Changed: kv.ColumnID(1).Set(), Value: delta, Hold: hold}
+	return protocol.Write{Key: testKey, Kind: protocol.Add, Changed: kvrow.ColumnID(1).Set(), Value: delta, Hold: hold}
 }
 
 func (r *testReplica) prepareIncrement(mode protocol.PrepareMode, amount int64, now hlc.Timestamp) {
@@ -40,10 +42,10 @@ func (r *testReplica) prepareIncrement(mode protocol.PrepareMode, amount int64, 
 	r.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))
 }
 
-func (r *testReplica) prepareRead(span kv.Span, now hlc.Timestamp) {
+func (r *testReplica) prepareRead(span kvkey.Span, now hlc.Timestamp) {
 	request := &protocol.PrepareRequest{
 		Txn: readerTxn, Attempt: 1, Mode: protocol.Parallel, ValidThrough: now + 1000,
-		Reads: []protocol.Read{{Span: span, Columns: kv.AllColumns, Timestamp: 20}},
+		Reads: []protocol.Read{{Span: span, Columns: kvrow.AllColumns, Timestamp: 20}},
 	}
 	r.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))
 }
@@ -56,11 +58,11 @@ func TestS16LateNoticeLetsNothingPrecedeALocalPrepare(t *testing.T) {
 		leader.prepareIncrement(mode, -7, 100)
 		leader.Finish(stallNotice, 101)
 
-		leader.prepareRead(kv.Span{Start: testKey}, 102)
+		leader.prepareRead(kvkey.Span{Start: testKey}, 102)
 		replicatest.ExpectReplies(t, &leader.State, protocol.Conflict)
 
 		request := &protocol.ReadRequest{
-			Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kv.AllColumns, LockRows: kv.LockWait, MayPrecede: true,
+			Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kvrow.AllColumns, LockRows: kv.LockWait, MayPrecede: true,
 		}
 		leader.NewRead(request, replicatest.Responder).Resume(replicatest.WithLease(103))
 		replicatest.ExpectReplies(t, &leader.State)
@@ -73,7 +75,7 @@ func TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare(t *testing.T) {
 	hold := &protocol.EscrowRequest{Txn: buyerTxn, Write: newIncrement(-7), Snapshot: 20}
 	leader.NewEscrow(hold, replicatest.Responder).Resume(replicatest.WithLease(100))
 	leader.Finish(stallNotice, 101)
-	leader.prepareRead(kv.Span{Start: testKey, End: []byte(string(testKey) + "z")}, 102)
+	leader.prepareRead(kvkey.Span{Start: testKey, End: []byte(string(testKey) + "z")}, 102)
 	replicatest.Replicate(t, 103, &leader.State)
 	replicatest.ExpectReplies(t, &leader.State, protocol.OK, protocol.OK)
 
@@ -86,7 +88,7 @@ func TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare(t *testing.T) {
 func TestS16SharedLockMissesNoCommitBelowItsRead(t *testing.T) {
 	readWithSharedLock := func(leader *testReplica) {
 		request := &protocol.ReadRequest{
-			Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kv.AllColumns, LockShared: true, MayPrecede: true,
+			Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kvrow.AllColumns, LockShared: true, MayPrecede: true,
 		}
 		leader.NewRead(request, replicatest.Responder).Resume(replicatest.WithLease(200))
 	}

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // prepareOperation serves a protocol.PrepareRequest.
@@ -69,7 +70,7 @@ func (o *prepareOperation) verifyAbsence(now hlc.Timestamp) protocol.Status {
 	if len(o.request.AbsentKeys) == 0 {
 		return protocol.OK
 	}
-	probe := mvcc.Probe{Columns: kv.Existence, Timestamp: now, Err: o.fetchUnlessCurrent()}
+	probe := mvcc.Probe{Columns: kvrow.Existence, Timestamp: now, Err: o.fetchUnlessCurrent()}
 	for i, key := range o.request.AbsentKeys {
 		if probe.Err == nil && o.machine.Versions.Get(key, &o.fetched, i, &probe) != nil {
 			return protocol.Conflict

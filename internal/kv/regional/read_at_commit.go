@@ -2,10 +2,11 @@ package regional
 
 import (
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A transaction whose only write is a delta can return the new row without an exclusive lock: it reads the
@@ -30,7 +31,7 @@ func (m *Machine) canReadAtCommit(owner *lock.Owner, key []byte, timestamp hlc.T
 	if m.Leader.Locks.HasEffectiveLock(key) || m.Versions.HasUnorderedIntent(key) {
 		return false
 	}
-	probe := mvcc.Probe{Columns: kv.AllColumns, Timestamp: timestamp}
-	m.Versions.Inspect(kv.Span{Start: key}, &probe)
+	probe := mvcc.Probe{Columns: kvrow.AllColumns, Timestamp: timestamp}
+	m.Versions.Inspect(kvkey.Span{Start: key}, &probe)
 	return !probe.MetGlobalIntent || m.GlobalDecided.Get() >= timestamp
 }

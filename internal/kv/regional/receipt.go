@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kvrow"
 )
 
 // A forwarded write commits only with a receipt in the log of the group that its gateway named. So that group's leader
@@ -87,7 +89,7 @@ type receiptFences struct {
 	// inherited is the start of the leadership, which covers the fences of all predecessors (S3).
 	inherited hlc.Timestamp
 	// byGateway has the highest SentAt that each gateway has looked up.
-	byGateway map[kv.NodeID]hlc.Timestamp
+	byGateway map[clusterid.NodeID]hlc.Timestamp
 }
 
 // acceptsReceipt reports whether a prepare with receipt, which may be nil, may be logged at now.
@@ -108,11 +110,11 @@ func (m *Machine) FindReceipt(id kv.ForwardID, now replica.Instant) *protocol.Re
 		return &protocol.Response{Status: protocol.NotLeader}
 	}
 	if committed := m.receipts.find(id); committed != nil {
-		return &protocol.Response{Status: protocol.Committed, Timestamp: committed.commitTimestamp, Rows: []kv.Row{committed.result}}
+		return &protocol.Response{Status: protocol.Committed, Timestamp: committed.commitTimestamp, Rows: []kvrow.Row{committed.result}}
 	}
 	fences := &m.leadership.receiptFences
 	if fences.byGateway == nil {
-		fences.byGateway = map[kv.NodeID]hlc.Timestamp{}
+		fences.byGateway = map[clusterid.NodeID]hlc.Timestamp{}
 	}
 	fences.byGateway[id.Gateway] = max(fences.byGateway[id.Gateway], id.SentAt)
 	switch {

@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -17,7 +18,7 @@ var testForwardID = kv.ForwardID{Gateway: 9, SentAt: 50}
 func (r *testReplica) prepareForwardedWrite(mode protocol.PrepareMode, now hlc.Timestamp) {
 	request := &protocol.PrepareRequest{
 		Txn: testTxn, Attempt: 1, Mode: mode, ValidThrough: now + 1000,
-		Writes:  []protocol.Write{{Key: testKey, Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 7)}},
+		Writes:  []protocol.Write{{Key: testKey, Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil).AppendInt(1, 7)}},
 		Receipt: &kv.Receipt{Requests: []kv.ForwardID{{Gateway: 8, SentAt: 40}, testForwardID}, Result: []byte("result")},
 	}
 	r.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))

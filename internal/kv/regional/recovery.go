@@ -1,8 +1,8 @@
 package regional
 
 import (
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -14,7 +14,7 @@ type OutcomeQuery struct {
 	Fence *protocol.FenceRequest
 	// Otherwise Request goes to each of Groups.
 	Request protocol.QueryRequest
-	Groups  []kv.GroupID
+	Groups  []clusterid.GroupID
 
 	attempt *attempt
 	// isEviction is set if an abort also releases the transaction's locks.

@@ -6,15 +6,16 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func TestWaitingReadLeavesTheMemoryOfItsCaller(t *testing.T) {
 	leader := newTestLeader(t)
-	storedKey, storedRow := append(slices.Clone(testKey), '2'), kv.NewRow(nil).AppendInt(1, 5)
+	storedKey, storedRow := append(slices.Clone(testKey), '2'), kvrow.NewRow(nil).AppendInt(1, 5)
 	batch := leader.node.Store.NewBatch()
 	batch.Put(storedKey, 1, storedRow)
 	if err := batch.Commit(); err != nil {
@@ -26,7 +27,7 @@ func TestWaitingReadLeavesTheMemoryOfItsCaller(t *testing.T) {
 		memory.Reset()
 		memory.Bytes.Clone(make([]byte, 200))
 	}
-	cursors := []protocol.Cursor{{Span: kv.PrefixSpan(testKey), Limit: 10}}
+	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(testKey), Limit: 10}}
 	request := &protocol.ReadRequest{Cursors: cursors, Timestamp: 101, Memory: memory}
 	read := leader.NewRead(request, replicatest.Responder)
 	if result := leader.ReadSnapshot(read, replicatest.WithLease(101)); result.State != replica.AwaitsIntent {

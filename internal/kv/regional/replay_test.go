@@ -4,8 +4,8 @@ import (
 	"maps"
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
@@ -14,7 +14,7 @@ import (
 func TestS20ReplayOmitsACommitAboveItsTimestamp(t *testing.T) {
 	// The Start of each transaction is its prepare timestamp.
 	newPrepare := func(timestamp hlc.Timestamp) replica.Command {
-		request := protocol.PrepareRequest{Txn: protocol.TxnID{Start: timestamp}, Mode: protocol.Parallel, Participants: []kv.GroupID{2, 3}}
+		request := protocol.PrepareRequest{Txn: protocol.TxnID{Start: timestamp}, Mode: protocol.Parallel, Participants: []clusterid.GroupID{2, 3}}
 		return &prepareCommand{PrepareRequest: request, timestamp: timestamp}
 	}
 	var entry []byte

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
+	"regionsql/internal/kvrow"
 )
 
 func newLowerBound(minimum int64) []kv.Condition {
@@ -28,7 +29,7 @@ func TestViolatedResponseHasNoUndecidedRow(t *testing.T) {
 		},
 		"lock": func(leader *testReplica) replica.Operation {
 			request := &protocol.ReadRequest{
-				Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kv.AllColumns, LockRows: kv.LockWait,
+				Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kvrow.AllColumns, LockRows: kv.LockWait,
 				Constraints: newLowerBound(9),
 			}
 			return leader.NewRead(request, replicatest.Responder)

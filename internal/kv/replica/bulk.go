@@ -3,8 +3,8 @@ package replica
 import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // These bound the committed runs that await their rewrite: all of a group, and those that the read of one key applies.
@@ -32,7 +32,7 @@ func (s *State) applyStage(command *stageCommand) {
 	writes := make([]protocol.Write, len(command.Chunks))
 	for i, chunk := range command.Chunks {
 		key := protocol.GetStagingKey(command.Txn, command.FirstChunkNumber+i)
-		writes[i] = protocol.Write{Key: key, Changed: kv.AllColumns, Value: chunk}
+		writes[i] = protocol.Write{Key: key, Changed: kvrow.AllColumns, Value: chunk}
 	}
 	s.Versions.Install(writes, command.timestamp, command.timestamp)
 }

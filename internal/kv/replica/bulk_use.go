@@ -6,19 +6,19 @@ import (
 	"slices"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // bulkUse has the keys that a bulk transaction has locked or staged in a group. It counts while the transaction has
 // a lock owner.
 type bulkUse struct {
 	startedAt hlc.Timestamp
-	keys      kv.Cover
+	keys      kvkey.Cover
 }
 
 // tryAdmitBulk records that txn uses span, unless it is a new bulk transaction that must wait for a move.
-func (s *State) tryAdmitBulk(txn protocol.TxnID, span kv.Span, now hlc.Timestamp) bool {
+func (s *State) tryAdmitBulk(txn protocol.TxnID, span kvkey.Span, now hlc.Timestamp) bool {
 	l := s.Leader
 	if l.bulkUses[txn] == nil && l.RefusesBulk != nil && l.RefusesBulk(span) {
 		return false
@@ -27,7 +27,7 @@ func (s *State) tryAdmitBulk(txn protocol.TxnID, span kv.Span, now hlc.Timestamp
 	return true
 }
 
-func (s *State) recordBulkUse(txn protocol.TxnID, span kv.Span, now hlc.Timestamp) {
+func (s *State) recordBulkUse(txn protocol.TxnID, span kvkey.Span, now hlc.Timestamp) {
 	l := s.Leader
 	if l.bulkUses == nil {
 		l.bulkUses = map[protocol.TxnID]*bulkUse{}
@@ -37,7 +37,7 @@ func (s *State) recordBulkUse(txn protocol.TxnID, span kv.Span, now hlc.Timestam
 		l.bulkUses[txn] = &bulkUse{startedAt: now}
 	}
 	for _, bound := range [][]byte{span.Start, span.End} {
-		if len(bound) >= kv.IndexPrefixLength {
+		if len(bound) >= kvkey.IndexPrefixLength {
 			l.bulkUses[txn].keys.Add(bytes.Clone(bound))
 		}
 	}
@@ -49,16 +49,16 @@ func (l *Leader) dropEndedBulkUses() {
 
 // tryAdmitBulkRead is tryAdmitBulk for all keys and cursors of a request with LockSpans.
 func (s *State) tryAdmitBulkRead(request *protocol.ReadRequest, now hlc.Timestamp) bool {
-	spans := kv.CoverKeys(request.Keys)
+	spans := kvkey.CoverKeys(request.Keys)
 	for _, cursor := range request.Cursors {
 		spans = append(spans, cursor.Span)
 	}
-	return !slices.ContainsFunc(spans, func(span kv.Span) bool { return !s.tryAdmitBulk(request.Txn, span, now) })
+	return !slices.ContainsFunc(spans, func(span kvkey.Span) bool { return !s.tryAdmitBulk(request.Txn, span, now) })
 }
 
 // FindOldestBulkUse returns when the oldest open bulk transaction with a selected span first used this leader, or
 // hlc.MaxTimestamp.
-func (s *State) FindOldestBulkUse(isSelected func(kv.Span) bool) hlc.Timestamp {
+func (s *State) FindOldestBulkUse(isSelected func(kvkey.Span) bool) hlc.Timestamp {
 	s.Leader.dropEndedBulkUses()
 	oldest := hlc.MaxTimestamp
 	for _, use := range s.Leader.bulkUses {

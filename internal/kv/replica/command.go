@@ -3,8 +3,8 @@ package replica
 import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // CommandKind is the byte that precedes the fields of each command in a log entry.
@@ -89,7 +89,7 @@ func (s *State) applyCommand(command Command, index uint64, now hlc.Timestamp) {
 
 // clearCommand removes the rows of a span that nothing refers to any more.
 type clearCommand struct {
-	span      kv.Span
+	span      kvkey.Span
 	timestamp hlc.Timestamp
 }
 
@@ -106,6 +106,6 @@ func (s *State) ClearIndex(request *protocol.ClearRequest, responder protocol.Re
 		s.Refuse(responder, protocol.NotLeader)
 		return
 	}
-	command := &clearCommand{kv.PrefixSpan(request.Prefix), s.machine.TakeWriteTimestamp(now.Timestamp)}
+	command := &clearCommand{kvkey.PrefixSpan(request.Prefix), s.machine.TakeWriteTimestamp(now.Timestamp)}
 	s.Propose(Proposal{command, responder, new(protocol.Response)}, now.Timestamp)
 }

@@ -2,8 +2,9 @@ package replica
 
 import (
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // EntryWrites describes what a log entry may change once it is applied.
@@ -15,13 +16,13 @@ type EntryWrites struct {
 
 // WrittenSpan names the rows and columns of one write.
 type WrittenSpan struct {
-	Span    kv.Span
-	Changed kv.ColumnSet
+	Span    kvkey.Span
+	Changed kvrow.ColumnSet
 }
 
 // MayChange reports whether the entry may change the result of request.
 func (e *EntryWrites) MayChange(request *protocol.ReadRequest) bool {
-	columns := request.Columns | kv.Existence
+	columns := request.Columns | kvrow.Existence
 	for span := range request.Spans {
 		for i := range e.Writes {
 			if write := &e.Writes[i]; write.Changed&columns != 0 && write.Span.Overlaps(span) {

@@ -5,10 +5,11 @@ import (
 	"sort"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 type Leader struct {
 	Locks lock.Table
 	// RefusesBulk, unless nil, reports whether bulk transactions must wait before they first use a span.
-	RefusesBulk func(kv.Span) bool
+	RefusesBulk func(kvkey.Span) bool
 	bulkUses    map[protocol.TxnID]*bulkUse
 	log         proposalLog
 	// commitWaits is sorted by timestamp.
@@ -141,10 +142,10 @@ func (s *State) endCommitWaits(now Instant) {
 
 // ListIdleOwners returns the leader's transactions whose holds have expired, and by gateway those that must
 // be evicted if they have ended. It only reads.
-func (s *State) ListIdleOwners(now hlc.Timestamp, isReachable func(kv.NodeID) bool) (
-	expired protocol.TxnList, idle map[kv.NodeID]protocol.TxnList,
+func (s *State) ListIdleOwners(now hlc.Timestamp, isReachable func(clusterid.NodeID) bool) (
+	expired protocol.TxnList, idle map[clusterid.NodeID]protocol.TxnList,
 ) {
-	idle = map[kv.NodeID]protocol.TxnList{}
+	idle = map[clusterid.NodeID]protocol.TxnList{}
 	for owner := range s.Leader.Locks.Owners {
 		idleTime := now.Sub(owner.LastRequestAt)
 		gateway := owner.Txn.Gateway

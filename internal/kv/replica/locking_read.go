@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // maxLockingScanWaits bounds the waits of a locking scan for prepared inserts. It reads the
@@ -86,7 +88,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return ReadResult{State: awaitsLock}
 	}
 	if key := s.Leader.Locks.FindRowPastBudget(owner); key != nil && !request.IsGlobalTxn {
-		r.response.Contested = &protocol.Read{Span: kv.Span{Start: key}}
+		r.response.Contested = &protocol.Read{Span: kvkey.Span{Start: key}}
 	}
 	if owner.HasPreceded() {
 		r.response.StableThrough = precedence.CheckPrecedence(owner, nil, now)
@@ -149,7 +151,7 @@ func (s *State) IsDecided(probe *mvcc.Probe) bool {
 // RefusePrecedence returns the response that ends a transaction whose locks cannot stay ahead of the holds.
 func (s *State) RefusePrecedence(owner *lock.Owner, outcome lock.PrecedenceOutcome) *protocol.Response {
 	s.Leader.Locks.RecordPrecedence(owner, outcome)
-	contested := &protocol.Read{Span: kv.Span{Start: owner.GetFirstPrecededKey()}}
+	contested := &protocol.Read{Span: kvkey.Span{Start: owner.GetFirstPrecededKey()}}
 	return &protocol.Response{Status: protocol.Conflict, Contested: contested}
 }
 
@@ -197,12 +199,12 @@ func (r *Read) admitsPrecedence(key []byte) bool {
 }
 
 // acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
-func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
+func (r *Read) acquireLocks(owner *lock.Owner, columns kvrow.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
 	request, locks := r.Request, &r.State.Leader.Locks
 	used := request.UsedColumns
 	if used != 0 && len(request.Keys) == 1 && locks.CanLockBesideHolds(owner, request.Keys[0], used) {
 		r.response.LockedColumns = used
-		return locks.Acquire(owner, kv.Span{Start: request.Keys[0]}, lock.Mode{Shared: used, IsUpdate: true})
+		return locks.Acquire(owner, kvkey.Span{Start: request.Keys[0]}, lock.Mode{Shared: used, IsUpdate: true})
 	}
 	rowMode, spanMode := lock.Mode{IsExclusive: request.LockRows != kv.NoLock}, lock.Mode{}
 	if request.LockSpans {
@@ -216,7 +218,7 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 		return locks.AcquireParts(owner, slices.Collect(request.Spans), spanMode)
 	}
 	// acquire reports whether span is skipped. After a conflict it does nothing.
-	acquire := func(span kv.Span, mode lock.Mode) (isSkipped bool) {
+	acquire := func(span kvkey.Span, mode lock.Mode) (isSkipped bool) {
 		if conflict != nil || mode == (lock.Mode{}) {
 			return false
 		}
@@ -232,23 +234,23 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 	}
 	keys := request.Keys
 	if request.LockSpans {
-		for _, span := range kv.CoverKeys(keys) {
+		for _, span := range kvkey.CoverKeys(keys) {
 			acquire(span, spanMode)
 		}
 		keys = nil
 	}
 	for i, key := range keys {
-		isSkipped := acquire(kv.Span{Start: key}, rowMode)
+		isSkipped := acquire(kvkey.Span{Start: key}, rowMode)
 		if isSkipped {
 			r.response.Rows[i] = nil
 		}
-		acquire(kv.Span{Start: key}, spanMode)
+		acquire(kvkey.Span{Start: key}, spanMode)
 	}
 	for i := range request.Cursors {
 		page := &r.response.Pages[i]
 		// The lock table may keep a key, which the response's memory does not outlast.
 		page.Pairs = slices.DeleteFunc(page.Pairs, func(pair kv.Pair) bool {
-			return rowMode.IsExclusive && r.matchesPredicate(pair) && acquire(kv.Span{Start: slices.Clone(pair.Key)}, rowMode)
+			return rowMode.IsExclusive && r.matchesPredicate(pair) && acquire(kvkey.Span{Start: slices.Clone(pair.Key)}, rowMode)
 		})
 		covered, _ := request.Cursors[i].Split(slices.Clone(page.Boundary))
 		if request.LockAhead {

@@ -7,14 +7,15 @@ import (
 	"sort"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
 // OwnedSpan is a span of routing keys that the group has held since a timestamp.
 type OwnedSpan struct {
-	Span  kv.Span
+	Span  kvkey.Span
 	Since hlc.Timestamp
 	// ChangesSince is at most Since. Each change that the previous owner committed above it has a
 	// version here, with the same columns and a timestamp between its own and Since.
@@ -34,12 +35,12 @@ func (s *OwnedSpan) Code(c *codec.Codec) {
 type Ownership []OwnedSpan
 
 // Find reports whether the group owns all of span, and the highest timestamps of its parts.
-func (o Ownership) Find(span kv.Span) (owned OwnedSpan, isOwned bool) {
+func (o Ownership) Find(span kvkey.Span) (owned OwnedSpan, isOwned bool) {
 	var startBuffer, endBuffer [64]byte
-	start := kv.AppendRoutingKey(startBuffer[:0], span.Start)
+	start := kvkey.AppendRoutingKey(startBuffer[:0], span.Start)
 	end := start
 	if !span.IsPoint() {
-		end = kv.AppendRoutingKey(endBuffer[:0], span.End)
+		end = kvkey.AppendRoutingKey(endBuffer[:0], span.End)
 	}
 	index := sort.Search(len(o), func(i int) bool { return bytes.Compare(o[i].Span.End, start) > 0 })
 	for _, candidate := range o[index:] {
@@ -58,16 +59,16 @@ func (o Ownership) Find(span kv.Span) (owned OwnedSpan, isOwned bool) {
 }
 
 // GetChangesSince bounds the changes of span that a move brought without a version, such as deletions.
-func (o Ownership) GetChangesSince(span kv.Span) hlc.Timestamp {
+func (o Ownership) GetChangesSince(span kvkey.Span) hlc.Timestamp {
 	owned, _ := o.Find(span)
 	return owned.ChangesSince
 }
 
 // Remove returns o without the routing keys of span.
-func (o Ownership) Remove(span kv.Span) (kept Ownership) {
+func (o Ownership) Remove(span kvkey.Span) (kept Ownership) {
 	for _, owned := range o {
 		before, _, after := owned.Span.Cut(span)
-		for _, owned.Span = range []kv.Span{before, after} {
+		for _, owned.Span = range []kvkey.Span{before, after} {
 			if !owned.Span.IsEmpty() {
 				kept = append(kept, owned)
 			}
@@ -93,7 +94,7 @@ type pastOwnership struct {
 }
 
 // ReleaseSpan ends the ownership of span at timestamp.
-func (s *State) ReleaseSpan(span kv.Span, timestamp hlc.Timestamp) {
+func (s *State) ReleaseSpan(span kvkey.Span, timestamp hlc.Timestamp) {
 	s.pastOwnerships = append(s.pastOwnerships[len(s.pastOwnerships)/maxPastOwnerships:], pastOwnership{s.Owned, timestamp})
 	s.Owned = s.Owned.Remove(span)
 }
@@ -104,7 +105,7 @@ func (s *State) HasReleasedSince(timestamp hlc.Timestamp) bool {
 }
 
 // wasOwned reports whether the group owned span from first through last, and has released a span since.
-func (s *State) wasOwned(span kv.Span, first, last hlc.Timestamp) bool {
+func (s *State) wasOwned(span kvkey.Span, first, last hlc.Timestamp) bool {
 	index := sort.Search(len(s.pastOwnerships), func(i int) bool { return s.pastOwnerships[i].releasedAt >= last })
 	if index == len(s.pastOwnerships) {
 		return false
@@ -116,8 +117,8 @@ func (s *State) wasOwned(span kv.Span, first, last hlc.Timestamp) bool {
 // getInitialOwnership returns what a group owns before its first log entry.
 func getInitialOwnership(group *topology.Group) Ownership {
 	switch {
-	case group.ID == kv.GlobalGroup:
-		span := kv.Span{Start: kv.LeasedGlobal.RoutingSpan().Start, End: kv.UnleasedGlobal.RoutingSpan().End}
+	case group.ID == clusterid.GlobalGroup:
+		span := kvkey.Span{Start: kvkey.LeasedGlobal.RoutingSpan().Start, End: kvkey.UnleasedGlobal.RoutingSpan().End}
 		return Ownership{{Span: span}}
 	case group.OwnsPartitionInitially:
 		return Ownership{{Span: group.Partition.RoutingSpan()}}

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/storage"
@@ -176,7 +176,7 @@ func (s *State) ReportStorageError(err error) { s.effects.StorageError = err }
 // Watermarks holds, for each regional group, a timestamp at or below which it has logged the
 // outcome of every prepare and accepts no more. They tell when outcomes and records can be dropped,
 // at no cost per transaction.
-type Watermarks map[kv.GroupID]hlc.Timestamp
+type Watermarks map[clusterid.GroupID]hlc.Timestamp
 
 // Code implements codec.Message.
 func (w *Watermarks) Code(c *codec.Codec) { codec.Map(c, w, codec.Uint, codec.Int) }

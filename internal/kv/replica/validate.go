@@ -6,6 +6,8 @@ import (
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // maxUnflushedBytes bounds the memory of one group's recent versions. Writes wait while it is exceeded.
@@ -104,7 +106,7 @@ func (s *State) HoldsSparseRead(owner *lock.Owner, read protocol.Read) bool {
 }
 
 // MayRunChange implements lock.Rows.
-func (s *State) MayRunChange(run *protocol.Run, span kv.Span) bool {
+func (s *State) MayRunChange(run *protocol.Run, span kvkey.Span) bool {
 	return s.Versions.MayRunChange(run, span)
 }
 
@@ -115,11 +117,11 @@ func (s *State) MayMatchUnsettled(predicate kv.Predicate, key []byte, now hlc.Ti
 }
 
 // hasChangesInMemory reports whether every change of span above timestamp is in memory.
-func (s *State) hasChangesInMemory(span kv.Span, timestamp hlc.Timestamp) bool {
+func (s *State) hasChangesInMemory(span kvkey.Span, timestamp hlc.Timestamp) bool {
 	return timestamp >= max(s.Owned.GetChangesSince(span), s.Versions.GetThreshold(span.Start))
 }
 
 // isUnchanged reports whether span certainly has no version in (after, through].
-func (s *State) isUnchanged(span kv.Span, after, through hlc.Timestamp) bool {
-	return s.hasChangesInMemory(span, after) && s.Versions.FindNextChange(span, kv.AllColumns, after) > through
+func (s *State) isUnchanged(span kvkey.Span, after, through hlc.Timestamp) bool {
+	return s.hasChangesInMemory(span, after) && s.Versions.FindNextChange(span, kvrow.AllColumns, after) > through
 }

@@ -5,7 +5,7 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -13,8 +13,8 @@ import (
 // Call is one request to one group.
 type Call struct {
 	Request protocol.Request
-	Group   kv.GroupID
-	Home    kv.RegionID
+	Group   clusterid.GroupID
+	Home    clusterid.RegionID
 	// IsLocalOnly sends the request to this node rather than to the leader.
 	IsLocalOnly bool
 	// IsForwarded marks a forwarded statement. Once it is sent, only its receiver enforces the deadline.
@@ -22,7 +22,7 @@ type Call struct {
 	// Nearby, if set, lists replicas to ask in turn before the leader.
 	Nearby *NearbyReplicas
 	// Follower, if set, gets the first attempt instead of the leader.
-	Follower kv.NodeID
+	Follower clusterid.NodeID
 	// Builder, if set, fills Request and Group before each attempt. The call then follows a range that moves.
 	Builder RequestBuilder
 	// Response is nil until an attempt has ended.
@@ -32,7 +32,7 @@ type Call struct {
 	// ReplyMemory, if set, may hold the keys and rows of ResponseBuffer.
 	ReplyMemory *arena.Arena[byte]
 
-	node       kv.NodeID
+	node       clusterid.NodeID
 	isInFlight bool
 	// path is that of the latest attempt that left this node.
 	path transport.Path

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -199,7 +200,7 @@ func (c *Call) hasFailed() bool {
 
 // isHandshakeTooLate reports whether a request to node would wait for a handshake that may outlast the deadline of a
 // statement that has met an outage. Round trips alone must not cause a refusal, however short the timeout is.
-func (s *Session) isHandshakeTooLate(node kv.NodeID) bool {
+func (s *Session) isHandshakeTooLate(node clusterid.NodeID) bool {
 	d, network := &s.deadline, s.router.Transport
 	if d.used.Total-d.used.RoundTrips <= d.timeout/outageTimeoutDivisor {
 		return false

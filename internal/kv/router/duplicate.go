@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -43,7 +43,7 @@ var duplicableRequests = map[transport.Method]func() protocol.Request{
 
 // maybeStartTwice sends a request as two copies if it is small and node is distant, and reports whether it did.
 func (r *Router) maybeStartTwice(
-	node kv.NodeID, method transport.Method, payload []byte, responder protocol.Responder,
+	node clusterid.NodeID, method transport.Method, payload []byte, responder protocol.Responder,
 ) bool {
 	if len(payload) > maxDuplicatedBytes || duplicableRequests[method] == nil ||
 		r.Transport.RoundTrip(node) < minDuplicatedRoundTrip {
@@ -84,7 +84,7 @@ func (f *firstResponder) Respond(response *protocol.Response) {
 }
 
 type requestID struct {
-	from   kv.NodeID
+	from   clusterid.NodeID
 	sentAt hlc.Timestamp
 }
 
@@ -105,7 +105,7 @@ func (f *duplicateFilter) rotate(clock *hlc.Clock) {
 }
 
 // admit returns the responder of a request, or nil if an earlier copy may have been evicted.
-func (f *duplicateFilter) admit(from kv.NodeID, sentAt hlc.Timestamp) (shared *sharedResponder, isFirst bool) {
+func (f *duplicateFilter) admit(from clusterid.NodeID, sentAt hlc.Timestamp) (shared *sharedResponder, isFirst bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	id := requestID{from, sentAt}

@@ -3,12 +3,12 @@ package router
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // FindZoneFollower returns a voter of group that is nearer than its leader, or zero: this node, or else one in
 // this node's zone.
-func (r *Router) FindZoneFollower(group kv.GroupID) kv.NodeID {
+func (r *Router) FindZoneFollower(group clusterid.GroupID) clusterid.NodeID {
 	topology, leader := r.GetTopology(), r.FindLeader(group)
 	placed, own := topology.Groups[group], topology.Nodes[r.Node]
 	if placed == nil || own == nil || placed.Partition.Home != r.Region || leader == r.Node {
@@ -17,7 +17,7 @@ func (r *Router) FindZoneFollower(group kv.GroupID) kv.NodeID {
 	if slices.Contains(placed.Voters, r.Node) {
 		return r.Node
 	}
-	isInZone := func(id kv.NodeID) bool {
+	isInZone := func(id clusterid.NodeID) bool {
 		node := topology.Nodes[id]
 		return node != nil && node.Region == r.Region && node.Zone == own.Zone
 	}

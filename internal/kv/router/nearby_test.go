@@ -5,15 +5,17 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/transport/memnet"
 	"regionsql/internal/transport/transporttest"
 )
 
 // startWithSlowReplica returns a router whose own replica of testGroup takes 50 ms for a read.
 func startWithSlowReplica(t *testing.T, network *memnet.Network) *Router {
-	router := startRouter(t, network, func(kv.NodeID) protocol.Status { return protocol.OK })
+	router := startRouter(t, network, func(clusterid.NodeID) protocol.Status { return protocol.OK })
 	router.GetTopology().Regions = []string{"us-east", "us-west", "eu-west"}
 	router.ServeLocally = func(_ protocol.Request, responder protocol.Responder) {
 		time.AfterFunc(50*time.Millisecond, func() { responder.Respond(&protocol.Response{Status: protocol.OK}) })
@@ -23,14 +25,14 @@ func startWithSlowReplica(t *testing.T, network *memnet.Network) *Router {
 
 func newReplicaRead(fallbackDeadline time.Time) *Call {
 	return &Call{Request: &protocol.ReadRequest{Group: testGroup}, Group: testGroup, Home: 2,
-		Nearby: &NearbyReplicas{Nodes: []kv.NodeID{1}, fallbackDeadline: fallbackDeadline}}
+		Nearby: &NearbyReplicas{Nodes: []clusterid.NodeID{1}, fallbackDeadline: fallbackDeadline}}
 }
 
 func TestStaleReadOfPartitionedRegionWaitsForSlowReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New(1)
 		router := startWithSlowReplica(t, network)
-		for _, voter := range []kv.NodeID{2, 3} {
+		for _, voter := range []clusterid.NodeID{2, 3} {
 			network.SetBlocked(transporttest.GetHostName(1), transporttest.GetHostName(voter), true)
 		}
 		router.monitorVoters(testGroup)
@@ -61,7 +63,7 @@ func TestLateScanPagesCountOnlyIfTheFallbackFails(t *testing.T) {
 	for name, homeStatus := range map[string]protocol.Status{"healthy home": protocol.OK, "no leader": protocol.NotLeader} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				router := startRouter(t, memnet.New(1), func(kv.NodeID) protocol.Status { return homeStatus })
+				router := startRouter(t, memnet.New(1), func(clusterid.NodeID) protocol.Status { return homeStatus })
 				router.GetTopology().Regions = []string{"us-east", "us-west", "eu-west"}
 				router.ServeLocally = func(protocol.Request, protocol.Responder) {}
 				session, startedAt := router.NewSession(noTransaction{}), time.Now()
@@ -70,7 +72,7 @@ func TestLateScanPagesCountOnlyIfTheFallbackFails(t *testing.T) {
 				for page := 0; page < 100 && err == nil; page++ {
 					read := newReplicaRead(time.Now().Add(homeFallbackDelay))
 					read.Request.(*protocol.ReadRequest).Cursors = []protocol.Cursor{
-						{Span: kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 2}, kv.FirstUserKeyspace, 1)), Limit: 1},
+						{Span: kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 2}, kvkey.FirstUserKeyspace, 1)), Limit: 1},
 					}
 					err = session.RunCalls(t.Context(), []*Call{read}, CallOptions{})
 				}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Thousands of statements can wait for a cut-off region. The router polls each cause once for all of them.
@@ -18,8 +18,8 @@ const maxOutageWait = time.Second
 
 // OutageKey names the cause of an outage: the voters of Group, or else the frontier of Home.
 type OutageKey struct {
-	Group kv.GroupID
-	Home  kv.RegionID
+	Group clusterid.GroupID
+	Home  clusterid.RegionID
 }
 
 type outage struct {
@@ -77,7 +77,7 @@ func (s *Session) AwaitOutage(ctx context.Context, key OutageKey, isOngoing func
 }
 
 // areVotersUnreachable reports whether no request can reach a voter of the group id.
-func (r *Router) areVotersUnreachable(id kv.GroupID) bool {
+func (r *Router) areVotersUnreachable(id clusterid.GroupID) bool {
 	view := r.GetTopology()
 	group := view.Groups[id]
 	return group != nil && len(group.Voters) > 0 && !view.IsFenced(id) &&

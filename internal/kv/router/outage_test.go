@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -24,7 +25,7 @@ func (b *countingBuilder) BuildRequest() protocol.Request {
 func TestCallToACutOffRegionWaitsWithoutPolling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New(1)
-		router := startRouter(t, network, func(kv.NodeID) protocol.Status { return protocol.OK })
+		router := startRouter(t, network, func(clusterid.NodeID) protocol.Status { return protocol.OK })
 		view := router.GetTopology()
 		*view = topology.Topology{Groups: view.Groups, Regions: []string{"us-east", "us-west", "eu-west"}}
 		for _, voter := range view.Groups[testGroup].Voters {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -16,13 +16,13 @@ import (
 	"regionsql/internal/transport/transporttest"
 )
 
-const testGroup kv.GroupID = 2
+const testGroup clusterid.GroupID = 2
 
 // startRouter returns the router of node 1. Nodes 2 and 3, each in its own region, are the voters of
 // testGroup, and answer a read with getStatus of their id.
-func startRouter(t *testing.T, network *memnet.Network, getStatus func(kv.NodeID) protocol.Status) *Router {
-	config := transport.Config{GetRegion: func(node kv.NodeID) kv.RegionID { return kv.RegionID(node) }}
-	voters := []kv.NodeID{2, 3}
+func startRouter(t *testing.T, network *memnet.Network, getStatus func(clusterid.NodeID) protocol.Status) *Router {
+	config := transport.Config{GetRegion: func(node clusterid.NodeID) clusterid.RegionID { return clusterid.RegionID(node) }}
+	voters := []clusterid.NodeID{2, 3}
 	for _, voter := range voters {
 		endpoint := transporttest.StartWithConfig(t, network, voter, config)
 		endpoint.Handle(protocol.MethodRead, func(request transport.Request) {
@@ -30,12 +30,12 @@ func startRouter(t *testing.T, network *memnet.Network, getStatus func(kv.NodeID
 		})
 	}
 	config.Clock = hlc.NewClock(0)
-	directory := &topology.Topology{Groups: map[kv.GroupID]*topology.Group{testGroup: {Voters: voters}}}
+	directory := &topology.Topology{Groups: map[clusterid.GroupID]*topology.Group{testGroup: {Voters: voters}}}
 	router := New(Config{
 		Node: 1, Region: 1, Clock: config.Clock,
 		Transport:     transporttest.StartWithConfig(t, network, 1, config),
 		GetTopology:   func() *topology.Topology { return directory },
-		GetLeaderHint: func(kv.GroupID) kv.NodeID { return 0 },
+		GetLeaderHint: func(clusterid.GroupID) clusterid.NodeID { return 0 },
 	})
 	t.Cleanup(router.Close)
 	return router
@@ -44,12 +44,12 @@ func startRouter(t *testing.T, network *memnet.Network, getStatus func(kv.NodeID
 func TestLinkFailureRetriesTheLeaderBeforeOtherVoters(t *testing.T) {
 	for name, test := range map[string]struct {
 		leaderStatus   protocol.Status
-		expectedLeader kv.NodeID
+		expectedLeader clusterid.NodeID
 	}{"same leader": {protocol.OK, 2}, "new leader": {protocol.NotLeader, 3}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := memnet.New(1)
-				router := startRouter(t, network, func(node kv.NodeID) protocol.Status {
+				router := startRouter(t, network, func(node clusterid.NodeID) protocol.Status {
 					if node == 2 {
 						return test.leaderStatus
 					}

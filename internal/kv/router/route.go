@@ -5,33 +5,34 @@ import (
 	"cmp"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
 // RouteKey returns the group that the directory assigns key to, or zero if this node does not know
 // of the partition yet or the group is fenced (S20). A request to group zero is answered with NotOwner.
-func (r *Router) RouteKey(key []byte) kv.GroupID {
-	group, _ := r.RouteSpan(kv.Span{Start: key}, false)
+func (r *Router) RouteKey(key []byte) clusterid.GroupID {
+	group, _ := r.RouteSpan(kvkey.Span{Start: key}, false)
 	return group
 }
 
 // RouteSpan returns the group of the first keys of span in scan order, and the key at which another
 // group takes over, or nil.
-func (r *Router) RouteSpan(span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
+func (r *Router) RouteSpan(span kvkey.Span, reverse bool) (group clusterid.GroupID, boundary []byte) {
 	return r.RouteSpanIn(nil, span, reverse)
 }
 
 // RouteSpanIn is RouteSpan by the directory of past, unless that is nil.
-func (r *Router) RouteSpanIn(past *topology.Topology, span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
-	if kv.GetPartition(span.Start).Home == kv.GlobalHome {
-		return kv.GlobalGroup, nil
+func (r *Router) RouteSpanIn(past *topology.Topology, span kvkey.Span, reverse bool) (group clusterid.GroupID, boundary []byte) {
+	if kvkey.GetPartition(span.Start).Home == clusterid.GlobalHome {
+		return clusterid.GlobalGroup, nil
 	}
 	var startBuffer, endBuffer [64]byte
-	start := kv.AppendRoutingKey(startBuffer[:0], span.Start)
+	start := kvkey.AppendRoutingKey(startBuffer[:0], span.Start)
 	end := start
 	if !span.IsPoint() {
-		end = kv.AppendRoutingKey(endBuffer[:0], span.End)
+		end = kvkey.AppendRoutingKey(endBuffer[:0], span.End)
 	}
 	current := r.GetTopology()
 	directory := cmp.Or(past, current)
@@ -49,11 +50,11 @@ func (r *Router) RouteSpanIn(past *topology.Topology, span kv.Span, reverse bool
 	default:
 		return entry.Group, nil
 	}
-	return entry.Group, slices.Concat(span.Start[:kv.IndexPrefixLength], boundary[kv.KeyspacePrefixLength:])
+	return entry.Group, slices.Concat(span.Start[:kvkey.IndexPrefixLength], boundary[kvkey.KeyspacePrefixLength:])
 }
 
 // ListNearbyReplicas returns the reachable replicas of group in this region, this node first.
-func (r *Router) ListNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
+func (r *Router) ListNearbyReplicas(group clusterid.GroupID) (nearby []clusterid.NodeID) {
 	topology := r.GetTopology()
 	placed := topology.Groups[group]
 	if placed == nil {
@@ -82,4 +83,6 @@ func (r *Router) ListNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
 }
 
 // IsRemote reports whether home is a region other than this node's.
-func (r *Router) IsRemote(home kv.RegionID) bool { return home != kv.GlobalHome && home != r.Region }
+func (r *Router) IsRemote(home clusterid.RegionID) bool {
+	return home != clusterid.GlobalHome && home != r.Region
+}

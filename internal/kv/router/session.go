@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -163,7 +164,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		for _, c := range calls {
 			if c.needsRetry(options.Retry) {
 				c.Response = nil
-				if options.LeavesFencedGroups && c.Group != kv.GlobalGroup && s.router.GetTopology().IsFenced(c.Group) {
+				if options.LeavesFencedGroups && c.Group != clusterid.GlobalGroup && s.router.GetTopology().IsFenced(c.Group) {
 					// The new slot keeps IsReusable false, since the last attempt may have been abandoned.
 					c.Response, c.slot = &protocol.Response{Status: protocol.NotOwner}, new(responseSlot)
 				}
@@ -184,12 +185,12 @@ func (s *Session) areServedInline(calls []*Call) bool {
 
 // BackOff paces a caller that must build new calls after a refusal from home. It fails with 58R01 at
 // the statement's deadline.
-func (s *Session) BackOff(ctx context.Context, home kv.RegionID) error {
+func (s *Session) BackOff(ctx context.Context, home clusterid.RegionID) error {
 	s.backOffCount++
 	return s.waitBeforeRetry(ctx, home, s.backOffCount-1)
 }
 
-func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt int) error {
+func (s *Session) waitBeforeRetry(ctx context.Context, home clusterid.RegionID, attempt int) error {
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
 	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
 	if 2*delay >= s.deadline.getRemaining() {
@@ -201,7 +202,7 @@ func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt
 	return cmp.Or(err, context.Cause(ctx))
 }
 
-func (s *Session) failAsUnavailable(home kv.RegionID) error {
+func (s *Session) failAsUnavailable(home clusterid.RegionID) error {
 	*s.deadline.used = kv.UnavailableTime{} // The statement ends here.
 	return s.router.NewUnavailableError(home)
 }
@@ -247,7 +248,7 @@ func (s *Session) isPartitioned(c *Call) bool {
 }
 
 // monitorVoters has the transport watch every voter of a group, which it does only once asked about it.
-func (r *Router) monitorVoters(id kv.GroupID) (isQuorumUnreachable bool) {
+func (r *Router) monitorVoters(id clusterid.GroupID) (isQuorumUnreachable bool) {
 	group := r.GetTopology().Groups[id]
 	return group != nil && len(group.Voters) > 0 && !group.HasQuorum(r.Transport.IsReachable)
 }
@@ -300,7 +301,7 @@ func (s *Session) StartCalls(calls []*Call) {
 }
 
 // pickNode sets the node of c's next attempt, and returns its region.
-func (s *Session) pickNode(c *Call) kv.RegionID {
+func (s *Session) pickNode(c *Call) clusterid.RegionID {
 	r := s.router
 	if c.IsLocalOnly {
 		c.node = r.Node
@@ -320,7 +321,7 @@ func (s *Session) pickNode(c *Call) kv.RegionID {
 		}
 		c.Nearby = nil
 	}
-	if c.node = r.FindLeader(c.Group); c.Home != kv.GlobalHome {
+	if c.node = r.FindLeader(c.Group); c.Home != clusterid.GlobalHome {
 		if s.router.IsRemote(c.Home) && s.transaction.HoldsLocks() {
 			// After a cut the locks stay until every voter has timed out, so those timeouts must overlap.
 			s.router.monitorVoters(c.Group)
@@ -330,7 +331,7 @@ func (s *Session) pickNode(c *Call) kv.RegionID {
 	if node := r.GetTopology().Nodes[c.node]; node != nil {
 		return node.Region
 	}
-	return kv.PrimaryRegion
+	return clusterid.PrimaryRegion
 }
 
 // awaitCalls gives each call a response. An attempt that it abandons gets protocol.Unknown.
@@ -417,7 +418,7 @@ func (s *Session) checkLockWait(startedAt time.Time) (time.Duration, error) {
 	if elapsed >= remaining {
 		lag := s.router.getGlobalLogLag()
 		if lag > 0 && lag >= remaining {
-			return 0, s.failAsUnavailable(kv.GlobalHome)
+			return 0, s.failAsUnavailable(clusterid.GlobalHome)
 		}
 		remaining = max(remaining-max(lag, 0), maxRetryDelay)
 	} else {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // endUncertainty moves the snapshot to the uncertainty limit. If an earlier statement's read prevents that, a transaction
@@ -34,7 +34,7 @@ func (t *transaction) maybeVerifyReadsAtLimit(ctx context.Context, firstIndex in
 		return read.Timestamp < t.snapshot.uncertaintyLimit && !isGlobalRead(*read)
 	})
 	if changed != nil {
-		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
+		return t.failWithConflict(kvkey.GetPartition(changed.Span.Start).Home, changed)
 	}
 	return err
 }

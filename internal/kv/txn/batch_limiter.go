@@ -9,10 +9,12 @@ import (
 
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
 )
 
 // The global leader paces large commits, so thousands of concurrent batches gain nothing by running
@@ -55,7 +57,7 @@ func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket
 // startsWithGlobalLock reports whether a lock on key is a global one, and the transaction holds nothing yet.
 func (t *transaction) startsWithGlobalLock(key []byte) bool {
 	hasStarted := t.reads.hasReadRows() || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.snapshot.isFixed()
-	return !hasStarted && kv.GetPartition(key).Home == kv.GlobalHome
+	return !hasStarted && kvkey.GetPartition(key).Home == clusterid.GlobalHome
 }
 
 // maybeWaitForBatchSlot is called before scan runs with exclusive locks.
@@ -86,8 +88,8 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return false, err
 	}
-	probe := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
-		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}},
+	probe := &call{Group: clusterid.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
+		Group: clusterid.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}},
 		Timestamp: t.snapshot.timestamp, OldestTimestamp: 1,
 	}}
 	err := t.calls.RunCalls(ctx, []*call{probe}, router.CallOptions{Retry: router.RetryNever})

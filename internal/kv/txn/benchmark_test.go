@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // commitCosts counts the work of a cluster since its start.
@@ -32,7 +34,7 @@ func (c *testCluster) countCosts() (costs commitCosts) {
 func BenchmarkLocalCommit(b *testing.B) {
 	const lineCount, keyCount = 3, 1 << 12
 	c := startCluster(b, nil)
-	createKeys := func(partition kv.Partition, table string) (keys [][]byte) {
+	createKeys := func(partition kvkey.Partition, table string) (keys [][]byte) {
 		for i := range uint64(keyCount) {
 			keys = append(keys, binary.BigEndian.AppendUint64(newKey(partition, table), i))
 		}
@@ -42,14 +44,14 @@ func BenchmarkLocalCommit(b *testing.B) {
 	for _, key := range stock {
 		c.begin(1).put(key, 1<<40).commit()
 	}
-	shopper, rows, next := c.begin(3), make([]kv.Row, lineCount), 0
+	shopper, rows, next := c.begin(3), make([]kvrow.Row, lineCount), 0
 	shopper.Rollback()
-	replace := func(keys [][]byte, count int, row kv.Row) {
+	replace := func(keys [][]byte, count int, row kvrow.Row) {
 		next = (next + count) % (keyCount - count)
 		keys = keys[next : next+count]
 		c.expectCode(shopper.Get(c.Context(), keys, kv.ReadOptions{Lock: kv.LockWait}, rows), "")
 		for _, key := range keys {
-			c.expectCode(shopper.Put(key, row, kv.AllColumns), "")
+			c.expectCode(shopper.Put(key, row, kvrow.AllColumns), "")
 		}
 	}
 	measure := func(name string, runStatements func()) {

@@ -10,9 +10,12 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -25,20 +28,20 @@ type bufferedWrite struct {
 	logged   protocol.Participant
 	loggedAt hlc.Timestamp
 	// loggedReadColumns are the columns of the row that the same attempt has read and share-locked.
-	loggedReadColumns kv.ColumnSet
+	loggedReadColumns kvrow.ColumnSet
 }
 
 func (w *bufferedWrite) getSize() int { return len(w.Key) + len(w.Value) + entryOverheadBytes }
 
 // apply returns what the transaction sees in place of stored. w may be nil.
-func (w *bufferedWrite) apply(stored kv.Row) kv.Row {
+func (w *bufferedWrite) apply(stored kvrow.Row) kvrow.Row {
 	switch {
 	case w != nil && w.Kind == protocol.Replace:
 		return w.Value
 	case w == nil || stored == nil:
 		return stored
 	}
-	return kv.ApplyDelta(nil, stored, w.Value)
+	return kvrow.ApplyDelta(nil, stored, w.Value)
 }
 
 // writeBuffer is the log of a transaction's writes. Savepoints and statements are positions in it.
@@ -85,7 +88,7 @@ func (b *writeBuffer) find(key []byte, position int) *bufferedWrite {
 	if position == 0 {
 		return nil // This spares a query the cache misses of the tree.
 	}
-	index, found := b.latest.Get(kv.ViewKey(key))
+	index, found := b.latest.Get(kvkey.ViewKey(key))
 	if !found {
 		return nil
 	}
@@ -108,7 +111,7 @@ func (b *writeBuffer) add(added bufferedWrite) {
 		return
 	}
 	added.previous = -1
-	previous, replaced := b.latest.Set(kv.ViewKey(added.Key), len(b.entries))
+	previous, replaced := b.latest.Set(kvkey.ViewKey(added.Key), len(b.entries))
 	if replaced {
 		added.previous = previous
 		added.Changed |= b.entries[previous].Changed
@@ -125,9 +128,9 @@ func (b *writeBuffer) truncate(position int) (byteCount int) {
 	for _, dropped := range slices.Backward(b.entries[position:]) {
 		byteCount += dropped.getSize()
 		if dropped.previous < 0 {
-			b.latest.Delete(kv.ViewKey(dropped.Key))
+			b.latest.Delete(kvkey.ViewKey(dropped.Key))
 		} else {
-			b.latest.Set(kv.ViewKey(dropped.Key), dropped.previous)
+			b.latest.Set(kvkey.ViewKey(dropped.Key), dropped.previous)
 		}
 	}
 	b.entries = slices.Delete(b.entries, position, len(b.entries))
@@ -140,12 +143,12 @@ func (b *writeBuffer) listFinal(yield func(*bufferedWrite) bool) {
 }
 
 // listInSpan iterates in scan order over each key's last entry before position.
-func (b *writeBuffer) listInSpan(span kv.Span, reverse bool, position int) iter.Seq[*bufferedWrite] {
+func (b *writeBuffer) listInSpan(span kvkey.Span, reverse bool, position int) iter.Seq[*bufferedWrite] {
 	return func(yield func(*bufferedWrite) bool) {
 		if b.spilled != nil {
 			b.spilled.listInSpan(span, reverse, position)(yield)
 		}
-		for index := range kv.IterateSpan(&b.latest, span, reverse) {
+		for index := range kvkey.IterateSpan(&b.latest, span, reverse) {
 			if visible := b.findBefore(index, position); visible != nil && !yield(visible) {
 				return
 			}
@@ -169,7 +172,7 @@ func (b *writeBuffer) mergePage(page protocol.Page, cursor *protocol.Cursor, pos
 		for ; len(stored) > 0 && cursor.Precedes(stored[0].Key, written.Key); stored = stored[1:] {
 			merged = append(merged, stored[0])
 		}
-		var row kv.Row
+		var row kvrow.Row
 		if len(stored) > 0 && bytes.Equal(stored[0].Key, written.Key) {
 			row, stored = stored[0].Row, stored[1:]
 		}
@@ -193,7 +196,7 @@ func (b *writeBuffer) mergePage(page protocol.Page, cursor *protocol.Cursor, pos
 }
 
 // Put implements kv.Txn.
-func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
+func (t *transaction) Put(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
 	switch {
 	case len(key) > kv.MaxKeyBytes:
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
@@ -202,9 +205,9 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
 	}
-	if kv.GetPartition(key).Home == kv.GlobalHome {
+	if kvkey.GetPartition(key).Home == clusterid.GlobalHome {
 		// The key may be locked only at the commit, but S16 must know now that the transaction is not local.
-		if err := t.recordLockHome(kv.GlobalHome); err != nil {
+		if err := t.recordLockHome(clusterid.GlobalHome); err != nil {
 			return err
 		}
 	}
@@ -213,10 +216,10 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 }
 
 // Delete implements kv.Txn.
-func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kv.AllColumns) }
+func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kvrow.AllColumns) }
 
 // HasWritten implements kv.Txn. After a failed read of the temporary file it reports true.
-func (t *transaction) HasWritten(key []byte, columns kv.ColumnSet) bool {
+func (t *transaction) HasWritten(key []byte, columns kvrow.ColumnSet) bool {
 	write := t.writes.find(key, t.writes.getPosition())
 	return write != nil && write.Changed&columns != 0 || t.isBulk() && t.writes.spilled.err != nil
 }
@@ -231,7 +234,7 @@ func (t *transaction) bufferWrite(added bufferedWrite) error {
 	if err := t.gateway.checkGrowth(&added.Write); err != nil {
 		return err
 	}
-	if index := kv.GetIndexID(added.Key); added.Kind == protocol.Add && !slices.Contains(t.reads.deltaIndexes, index) {
+	if index := kvkey.GetIndexID(added.Key); added.Kind == protocol.Add && !slices.Contains(t.reads.deltaIndexes, index) {
 		t.reads.deltaIndexes = append(t.reads.deltaIndexes, index)
 	}
 	t.writes.add(added)

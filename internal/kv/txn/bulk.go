@@ -9,10 +9,13 @@ import (
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A transaction that outgrows its memory budget becomes a bulk transaction. Its writes move to the
@@ -62,13 +65,13 @@ func describeSpillError(err error) error {
 func (t *transaction) condenseReads() {
 	const maxPredicateCount = 64
 	type readKind struct {
-		columns   kv.ColumnSet
+		columns   kvrow.ColumnSet
 		predicate kv.Predicate
 	}
-	covers := map[readKind]*kv.Cover{}
+	covers := map[readKind]*kvkey.Cover{}
 	t.reads.spans = slices.DeleteFunc(t.reads.spans, func(read protocol.Read) bool {
 		// A span of schema rows would include those of other tables.
-		if read.Locked || !read.Span.IsPoint() || kv.GetIndexID(read.Span.Start).IsInternal() {
+		if read.Locked || !read.Span.IsPoint() || kvkey.GetIndexID(read.Span.Start).IsInternal() {
 			return false
 		}
 		kind := readKind{read.Columns, read.Predicate}
@@ -76,7 +79,7 @@ func (t *transaction) condenseReads() {
 			kind.predicate = ""
 		}
 		if covers[kind] == nil {
-			covers[kind] = new(kv.Cover)
+			covers[kind] = new(kvkey.Cover)
 		}
 		covers[kind].Add(read.Span.Start)
 		return true
@@ -94,7 +97,7 @@ func (t *transaction) condenseReads() {
 // maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports
 // whether that span is locked. The gateway's own replica then serves the pages, however far away the leader is.
 func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocked bool, err error) {
-	if !t.isBulk() || scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+	if !t.isBulk() || scan.Done || scan.Span.IsEmpty() || kvkey.GetPartition(scan.Span.Start).Home != clusterid.GlobalHome {
 		return false, nil
 	}
 	locked := t.statement.lockedAhead
@@ -105,11 +108,11 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 	if mayEndWithThisPage || t.statement.exposesSnapshot || t.snapshot.isFixed() {
 		return false, nil
 	}
-	span := kv.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
+	span := kvkey.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
 	var source *readCall
 	var lockedAt hlc.Timestamp
 	err = t.read(ctx, kv.ReadOptions{Lock: kv.LockWait}, func(batch *readBatch) {
-		source = batch.findCall(kv.GlobalGroup, span.Start)
+		source = batch.findCall(clusterid.GlobalGroup, span.Start)
 		source.read.Cursors, source.read.LockAhead = []protocol.Cursor{{Span: span, Limit: 1}}, true
 	}, func() {
 		t.recordRead(source, span)
@@ -132,7 +135,7 @@ type stager struct {
 	writes   []protocol.Write
 	runBytes int
 	// rowSizes has the size of the rows that each group will write when it applies its chunks.
-	rowSizes map[kv.GroupID]*storedSizeEstimator
+	rowSizes map[clusterid.GroupID]*storedSizeEstimator
 
 	// run is the open run, or nil. Its builder takes keys of the same index below limit, which lie in its group.
 	run     *protocol.Run
@@ -158,7 +161,7 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 		t.condenseReads()
 	}
 	t.mergeLockedReads()
-	s := stager{txn: t, rowSizes: map[kv.GroupID]*storedSizeEstimator{}}
+	s := stager{txn: t, rowSizes: map[clusterid.GroupID]*storedSizeEstimator{}}
 	for written := range t.writes.listFinal {
 		if err := t.gateway.checkGrowth(&written.Write); err != nil {
 			return nil, err
@@ -206,7 +209,7 @@ func (s *stager) queueChunks() {
 		if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run || s.requestBytes >= stageRequestBytes {
 			added := &stageCall{run: s.run}
 			added.stage = protocol.StageRequest{Group: s.run.Group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
-			added.Request, added.Group, added.Home = &added.stage, s.run.Group, kv.GetPartition(s.limit).Home
+			added.Request, added.Group, added.Home = &added.stage, s.run.Group, kvkey.GetPartition(s.limit).Home
 			s.requests, s.requestBytes = append(s.requests, added), 0
 		}
 		request, first := &s.requests[len(s.requests)-1].stage, protocol.ChunkReader{Rest: chunk}

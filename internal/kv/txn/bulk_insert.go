@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -19,11 +20,11 @@ const (
 
 // areMostlyOrdered reports whether no index has a part that both the first and the last quarter of keys cover.
 func areMostlyOrdered(keys [][]byte) bool {
-	var first kv.Cover
+	var first kvkey.Cover
 	for _, key := range keys[:len(keys)/4] {
 		first.Add(key)
 	}
-	return !slices.ContainsFunc(kv.CoverKeys(keys[len(keys)*3/4:]), first.Overlaps)
+	return !slices.ContainsFunc(kvkey.CoverKeys(keys[len(keys)*3/4:]), first.Overlaps)
 }
 
 // tryLockEmptySpans reports whether the spans that cover keys have no committed rows, and are locked. A load in key
@@ -37,7 +38,7 @@ func (t *transaction) tryLockEmptySpans(ctx context.Context, keys [][]byte, opti
 		return false, nil
 	}
 	var scans []kv.Scan
-	for _, span := range kv.CoverKeys(keys) {
+	for _, span := range kvkey.CoverKeys(keys) {
 		scans = append(scans, kv.Scan{Span: span, Limit: 1})
 	}
 	defer t.SetVisibleWrites(t.SetVisibleWrites(0))

@@ -11,12 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
-func newNumberedKey(partition kv.Partition, number int) []byte {
+func newNumberedKey(partition kvkey.Partition, number int) []byte {
 	return newKey(partition, fmt.Sprintf("%06d", number))
 }
 
@@ -24,7 +27,7 @@ func (c *testCluster) expectNoChunks() {
 	c.Helper()
 	for id, node := range c.nodes {
 		for group := range c.logs {
-			c.expectCode(node.engine.Group(group).Scan(protocol.StagingSpan, false, func([]byte, kv.Row, hlc.Timestamp) bool {
+			c.expectCode(node.engine.Group(group).Scan(protocol.StagingSpan, false, func([]byte, kvrow.Row, hlc.Timestamp) bool {
 				c.Errorf("group %d on node %d still stores chunks", group, id)
 				return false
 			}), "")
@@ -33,7 +36,7 @@ func (c *testCluster) expectNoChunks() {
 }
 
 // changeRandomly inserts, updates and deletes count rows, in the transaction and in model.
-func (c *client) changeRandomly(partition kv.Partition, model map[int]int64, random *rand.Rand, count int) {
+func (c *client) changeRandomly(partition kvkey.Partition, model map[int]int64, random *rand.Rand, count int) {
 	for range count {
 		number, value := random.IntN(600), random.Int64N(1000)
 		key := newNumberedKey(partition, number)
@@ -44,7 +47,7 @@ func (c *client) changeRandomly(partition kv.Partition, model map[int]int64, ran
 		model[number] = value
 		switch {
 		case current == absent:
-			err = c.Put(key, newRow(value).AppendBytes(otherColumn, []byte("unchanged")), kv.AllColumns)
+			err = c.Put(key, newRow(value).AppendBytes(otherColumn, []byte("unchanged")), kvrow.AllColumns)
 		case random.IntN(3) == 0:
 			delete(model, number)
 			err = c.Delete(key)
@@ -55,17 +58,17 @@ func (c *client) changeRandomly(partition kv.Partition, model map[int]int64, ran
 	}
 }
 
-func (c *client) expectRows(partition kv.Partition, model map[int]int64, random *rand.Rand) {
+func (c *client) expectRows(partition kvkey.Partition, model map[int]int64, random *rand.Rand) {
 	c.cluster.Helper()
-	scan := kv.Scan{Span: kv.PrefixSpan(newKey(partition, "")), Reverse: random.IntN(2) == 0, Limit: 20 * random.IntN(5)}
+	scan := kv.Scan{Span: kvkey.PrefixSpan(newKey(partition, "")), Reverse: random.IntN(2) == 0, Limit: 20 * random.IntN(5)}
 	var expected []int64
 	var keys [][]byte
 	for _, number := range slices.Sorted(maps.Keys(model)) {
 		expected, keys = append(expected, model[number]), append(keys, newNumberedKey(partition, number))
 	}
-	rows := make([]kv.Row, len(keys))
+	rows := make([]kvrow.Row, len(keys))
 	c.cluster.expectCode(c.runStatement(func() error {
-		return c.Get(c.cluster.Context(), keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
+		return c.Get(c.cluster.Context(), keys, kv.ReadOptions{Columns: kvrow.AllColumns}, rows)
 	}), "")
 	for i, row := range rows {
 		if !slices.Equal(row, newRow(expected[i]).AppendBytes(otherColumn, []byte("unchanged"))) {
@@ -82,7 +85,7 @@ func (c *client) expectRows(partition kv.Partition, model map[int]int64, random 
 
 // TestBulkTransactionsMatchModel mixes bulk and small transactions with flushes and restarts.
 func TestBulkTransactionsMatchModel(t *testing.T) {
-	for _, partition := range []kv.Partition{partitionA, kv.LeasedGlobal} {
+	for _, partition := range []kvkey.Partition{partitionA, kvkey.LeasedGlobal} {
 		runCluster(t, slowClocks, func(c *testCluster) {
 			random := rand.New(rand.NewPCG(3, 0))
 			committed := map[int]int64{}
@@ -106,7 +109,7 @@ func TestBulkTransactionsMatchModel(t *testing.T) {
 					committed = model
 				}
 				time.Sleep(time.Duration(random.IntN(4)*random.IntN(3)) * time.Second)
-				c.logs[kv.GroupID(1+random.IntN(2))].restore(5)
+				c.logs[clusterid.GroupID(1+random.IntN(2))].restore(5)
 				earlierReader.expectRows(partition, earlier, random)
 				earlierReader.Rollback()
 				reader := c.begin(5)
@@ -154,7 +157,7 @@ func TestS15CommitNeedsAllItsChunks(t *testing.T) {
 		writer.options.UnavailableTimeout = time.Minute
 		writer.put(newKey(partitionB, "marker"), 1)
 		for number := range 300 {
-			c.expectCode(writer.Put(newNumberedKey(partitionA, number), newRow(1), kv.AllColumns), "")
+			c.expectCode(writer.Put(newNumberedKey(partitionA, number), newRow(1), kvrow.AllColumns), "")
 		}
 		// A stores its chunks at once, and its next leader clears them while B delays the commit.
 		c.logs[groupB].setHoldsCommits(true)
@@ -178,7 +181,7 @@ func TestS15CommitStopsStagingAfterALeaderChange(t *testing.T) {
 			writer := c.begin(4)
 			writer.put(newKey(partitionA, "marker"), 1)
 			for number := range rowCount {
-				c.expectCode(writer.Put(newNumberedKey(partitionA, number), row, kv.AllColumns), "")
+				c.expectCode(writer.Put(newNumberedKey(partitionA, number), row, kvrow.AllColumns), "")
 			}
 			return startOperation(writer.tryCommit)
 		}
@@ -217,14 +220,14 @@ func TestConcurrentGlobalBatchesHoldFewLocksAndLetSmallOnesPass(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		loader := c.begin(1)
 		for number := range batchCount*rowCount + 1 {
-			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+			c.expectCode(loader.Put(newNumberedKey(kvkey.LeasedGlobal, number), newRow(1), kvrow.AllColumns), "")
 		}
 		loader.commit()
 		var lockedCount atomic.Int64
 		lockRows := func(first, end int) *client {
 			locker := c.begin(1)
 			c.expectCode(locker.runStatement(func() error {
-				span := kv.Span{Start: newNumberedKey(kv.LeasedGlobal, first), End: newNumberedKey(kv.LeasedGlobal, end)}
+				span := kvkey.Span{Start: newNumberedKey(kvkey.LeasedGlobal, first), End: newNumberedKey(kvkey.LeasedGlobal, end)}
 				return locker.Scan(c.Context(), []kv.Scan{{Span: span}}, kv.ReadOptions{Lock: kv.LockWait})
 			}), "")
 			lockedCount.Add(1)
@@ -252,17 +255,17 @@ func TestS7BatchCommitWaitsForSharedLocksInsideItsSpan(t *testing.T) {
 		const rowCount = 70
 		loader := c.begin(1)
 		for number := range 200 {
-			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+			c.expectCode(loader.Put(newNumberedKey(kvkey.LeasedGlobal, number), newRow(1), kvrow.AllColumns), "")
 		}
 		loader.commit()
 		batch, reader := c.begin(1), c.begin(2)
 		c.expectCode(batch.runStatement(func() error {
-			return batch.Scan(c.Context(), []kv.Scan{{Span: kv.PrefixSpan(newKey(kv.LeasedGlobal, ""))}}, kv.ReadOptions{Lock: kv.LockWait})
+			return batch.Scan(c.Context(), []kv.Scan{{Span: kvkey.PrefixSpan(newKey(kvkey.LeasedGlobal, ""))}}, kv.ReadOptions{Lock: kv.LockWait})
 		}), "")
-		_, err := reader.tryGet(newNumberedKey(kv.LeasedGlobal, 7), kv.ReadOptions{LockShared: true, Columns: kv.AllColumns})
+		_, err := reader.tryGet(newNumberedKey(kvkey.LeasedGlobal, 7), kv.ReadOptions{LockShared: true, Columns: kvrow.AllColumns})
 		c.expectCode(err, "")
 		for number := range rowCount {
-			c.expectCode(batch.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(2), valueColumn.Set()), "")
+			c.expectCode(batch.Put(newNumberedKey(kvkey.LeasedGlobal, number), newRow(2), valueColumn.Set()), "")
 		}
 		committed := startOperation(batch.tryCommit)
 		select {
@@ -278,14 +281,14 @@ func TestS7BatchCommitWaitsForSharedLocksInsideItsSpan(t *testing.T) {
 func TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		const rowCount = 2000
-		loader, last := c.begin(1), newNumberedKey(kv.LeasedGlobal, rowCount-1)
+		loader, last := c.begin(1), newNumberedKey(kvkey.LeasedGlobal, rowCount-1)
 		for number := range rowCount {
-			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+			c.expectCode(loader.Put(newNumberedKey(kvkey.LeasedGlobal, number), newRow(1), kvrow.AllColumns), "")
 		}
 		loader.commit()
 		time.Sleep(10 * time.Second)
 
-		bulk, scans := c.begin(4), []kv.Scan{{Span: kv.PrefixSpan(newKey(kv.LeasedGlobal, ""))}}
+		bulk, scans := c.begin(4), []kv.Scan{{Span: kvkey.PrefixSpan(newKey(kvkey.LeasedGlobal, ""))}}
 		bulk.BeginStatement(kv.StatementOptions{})
 		incrementPage := func() {
 			c.expectCode(bulk.Scan(c.Context(), scans, kv.ReadOptions{Lock: kv.LockWait}), "")
@@ -315,17 +318,17 @@ func (c *client) lockInsertedKeys(first, step int) (rowCount int) {
 	for i := range keys {
 		keys[i] = newNumberedKey(partitionA, first+i*step)
 	}
-	rows := make([]kv.Row, len(keys))
+	rows := make([]kvrow.Row, len(keys))
 	c.cluster.expectCode(c.runStatement(func() error {
 		return c.Get(c.cluster.Context(), keys, kv.ReadOptions{Lock: kv.LockWait, IsForInsert: true, SeeStatementWrites: true}, rows)
 	}), "")
-	return len(slices.DeleteFunc(rows, func(row kv.Row) bool { return row == nil }))
+	return len(slices.DeleteFunc(rows, func(row kvrow.Row) bool { return row == nil }))
 }
 
 func TestOrderedInsertFindsCommittedAndOwnRowsAndLocksItsKeys(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		first := c.begin(2)
-		c.expectCode(first.Put(newNumberedKey(partitionA, 100), newRow(1), kv.AllColumns), "")
+		c.expectCode(first.Put(newNumberedKey(partitionA, 100), newRow(1), kvrow.AllColumns), "")
 		if rowCount := first.lockInsertedKeys(0, 1); rowCount != 1 {
 			c.Fatalf("got %d rows, expected the transaction's own", rowCount)
 		}

@@ -5,23 +5,26 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Test rows have one integer column, and absent stands for a missing row.
 const (
-	valueColumn kv.ColumnID = 1
-	otherColumn kv.ColumnID = 2
-	absent                  = -1
+	valueColumn kvrow.ColumnID = 1
+	otherColumn kvrow.ColumnID = 2
+	absent                     = -1
 )
 
-func newKey(partition kv.Partition, name string) []byte {
-	return append(kv.AppendIndexPrefix(nil, partition, kv.FirstUserKeyspace, 1), name...)
+func newKey(partition kvkey.Partition, name string) []byte {
+	return append(kvkey.AppendIndexPrefix(nil, partition, kvkey.FirstUserKeyspace, 1), name...)
 }
 
-func newRow(value int64) kv.Row { return kv.NewRow(nil).AppendInt(valueColumn, value) }
+func newRow(value int64) kvrow.Row { return kvrow.NewRow(nil).AppendInt(valueColumn, value) }
 
-func getValue(row kv.Row) int64 {
+func getValue(row kvrow.Row) int64 {
 	if value, ok := row.GetInt(valueColumn); ok {
 		return value
 	}
@@ -37,7 +40,7 @@ type client struct {
 	options kv.StatementOptions
 }
 
-func (c *testCluster) begin(node kv.NodeID) *client {
+func (c *testCluster) begin(node clusterid.NodeID) *client {
 	return (&client{cluster: c, session: c.nodes[node].gateway.NewSession()}).beginNext()
 }
 
@@ -58,7 +61,7 @@ func (c *client) runStatement(statement func() error) error {
 }
 
 func (c *client) tryGet(key []byte, options kv.ReadOptions) (int64, error) {
-	rows := make([]kv.Row, 1)
+	rows := make([]kvrow.Row, 1)
 	err := c.runStatement(func() error { return c.Get(c.cluster.Context(), [][]byte{key}, options, rows) })
 	return getValue(rows[0]), err
 }
@@ -77,7 +80,7 @@ func (c *client) tryPut(key []byte, value int64) error {
 	if value == absent {
 		return c.Delete(key)
 	}
-	return c.Put(key, newRow(value), kv.AllColumns)
+	return c.Put(key, newRow(value), kvrow.AllColumns)
 }
 
 func (c *client) put(key []byte, value int64) *client {
@@ -128,7 +131,7 @@ func (c *client) commit() {
 }
 
 // read runs a transaction of one default read.
-func (c *testCluster) read(node kv.NodeID, key []byte) int64 {
+func (c *testCluster) read(node clusterid.NodeID, key []byte) int64 {
 	c.Helper()
 	reader := c.begin(node)
 	defer reader.Rollback()

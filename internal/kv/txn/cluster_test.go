@@ -11,11 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/memnet"
@@ -36,15 +37,15 @@ const (
 	closeInterval = 10 * time.Millisecond
 	nodeCount     = 5
 
-	groupA kv.GroupID = 2
-	groupB kv.GroupID = 3
-	groupW kv.GroupID = 4
+	groupA clusterid.GroupID = 2
+	groupB clusterid.GroupID = 3
+	groupW clusterid.GroupID = 4
 )
 
 var (
-	partitionA = kv.Partition{Home: 1, Class: 1}
-	partitionB = kv.Partition{Home: 1, Class: 2}
-	partitionW = kv.Partition{Home: 2, Class: 1}
+	partitionA = kvkey.Partition{Home: 1, Class: 1}
+	partitionB = kvkey.Partition{Home: 1, Class: 2}
+	partitionW = kvkey.Partition{Home: 2, Class: 1}
 )
 
 type testNode struct {
@@ -60,20 +61,20 @@ type testCluster struct {
 	testing.TB
 	network  *memnet.Network
 	topology *topology.Topology
-	nodes    map[kv.NodeID]*testNode
-	logs     map[kv.GroupID]*scriptedLog
+	nodes    map[clusterid.NodeID]*testNode
+	logs     map[clusterid.GroupID]*scriptedLog
 	// topologyAfterPlanning, if set, replaces topology except in the planning of a commit.
 	topologyAfterPlanning atomic.Pointer[topology.Topology]
 }
 
 // runCluster runs test in virtual time. skews holds the clock offset of each node that has one.
-func runCluster(t *testing.T, skews map[kv.NodeID]time.Duration, test func(*testCluster)) {
+func runCluster(t *testing.T, skews map[clusterid.NodeID]time.Duration, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) { test(startCluster(t, skews)) })
 }
 
-func startCluster(t testing.TB, skews map[kv.NodeID]time.Duration) *testCluster {
+func startCluster(t testing.TB, skews map[clusterid.NodeID]time.Duration) *testCluster {
 	c := &testCluster{TB: t, network: memnet.New(1), topology: newTopology(),
-		nodes: map[kv.NodeID]*testNode{}, logs: map[kv.GroupID]*scriptedLog{}}
+		nodes: map[clusterid.NodeID]*testNode{}, logs: map[clusterid.GroupID]*scriptedLog{}}
 	for id, node := range c.topology.Nodes {
 		c.startNode(node, skews[id])
 		for peerID, peer := range c.topology.Nodes {
@@ -82,7 +83,7 @@ func startCluster(t testing.TB, skews map[kv.NodeID]time.Duration) *testCluster 
 			}
 		}
 	}
-	for id := kv.GlobalGroup; id <= groupW; id++ {
+	for id := clusterid.GlobalGroup; id <= groupW; id++ {
 		c.startLog(c.topology.Groups[id])
 	}
 	time.Sleep(time.Second)
@@ -90,14 +91,14 @@ func startCluster(t testing.TB, skews map[kv.NodeID]time.Duration) *testCluster 
 }
 
 func newTopology() *topology.Topology {
-	east, west := []kv.NodeID{1, 2, 3}, []kv.NodeID{4, 5}
-	built := &topology.Topology{Regions: []string{"east", "west"}, Nodes: map[kv.NodeID]*topology.Node{}, Groups: map[kv.GroupID]*topology.Group{
-		kv.GlobalGroup: {ID: kv.GlobalGroup, Voters: []kv.NodeID{3, 1, 4}},
-		groupA:         {ID: groupA, Partition: partitionA, Voters: east, ReadReplicas: west, OwnsPartitionInitially: true},
-		groupB:         {ID: groupB, Partition: partitionB, Voters: []kv.NodeID{2, 3, 1}, ReadReplicas: west, OwnsPartitionInitially: true},
-		groupW:         {ID: groupW, Partition: partitionW, Voters: west, ReadReplicas: east, OwnsPartitionInitially: true},
+	east, west := []clusterid.NodeID{1, 2, 3}, []clusterid.NodeID{4, 5}
+	built := &topology.Topology{Regions: []string{"east", "west"}, Nodes: map[clusterid.NodeID]*topology.Node{}, Groups: map[clusterid.GroupID]*topology.Group{
+		clusterid.GlobalGroup: {ID: clusterid.GlobalGroup, Voters: []clusterid.NodeID{3, 1, 4}},
+		groupA:                {ID: groupA, Partition: partitionA, Voters: east, ReadReplicas: west, OwnsPartitionInitially: true},
+		groupB:                {ID: groupB, Partition: partitionB, Voters: []clusterid.NodeID{2, 3, 1}, ReadReplicas: west, OwnsPartitionInitially: true},
+		groupW:                {ID: groupW, Partition: partitionW, Voters: west, ReadReplicas: east, OwnsPartitionInitially: true},
 	}}
-	for id := kv.NodeID(1); id <= nodeCount; id++ {
+	for id := clusterid.NodeID(1); id <= nodeCount; id++ {
 		built.Nodes[id] = &topology.Node{ID: id, Region: 1}
 		if slices.Contains(west, id) {
 			built.Nodes[id].Region = 2
@@ -132,16 +133,16 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	c.nodes[member.ID] = node
 }
 
-func (c *testCluster) setRoundTrip(first, second kv.NodeID, roundTrip time.Duration) {
+func (c *testCluster) setRoundTrip(first, second clusterid.NodeID, roundTrip time.Duration) {
 	c.network.SetRoundTrip(transporttest.GetHostName(first), transporttest.GetHostName(second), roundTrip)
 }
 
 // setBlocked affects requests and replies, but not the scripted logs.
-func (c *testCluster) setBlocked(from, to kv.NodeID, isBlocked bool) {
+func (c *testCluster) setBlocked(from, to clusterid.NodeID, isBlocked bool) {
 	c.network.SetBlocked(transporttest.GetHostName(from), transporttest.GetHostName(to), isBlocked)
 }
 
-func (c *testCluster) isolate(node kv.NodeID) {
+func (c *testCluster) isolate(node clusterid.NodeID) {
 	for peer := range c.nodes {
 		c.setBlocked(node, peer, true)
 		c.setBlocked(peer, node, true)
@@ -179,24 +180,24 @@ type scriptedLog struct {
 	followerLeases  [nodeCount + 1]atomic.Pointer[protocol.FollowerLease]
 
 	mutex    sync.Mutex
-	replicas map[kv.NodeID]*host.Replica
+	replicas map[clusterid.NodeID]*host.Replica
 	entries  []logEntry
 	// Entries beyond commitIndex exist only while holdsCommits is set.
 	commitIndex  int
 	holdsCommits bool
-	applied      map[kv.NodeID]int
-	stalled      map[kv.NodeID]bool
+	applied      map[clusterid.NodeID]int
+	stalled      map[clusterid.NodeID]bool
 }
 
 // logHandle is one replica's view of a scriptedLog.
 type logHandle struct {
 	*scriptedLog
-	node kv.NodeID
+	node clusterid.NodeID
 }
 
-func (h logHandle) HasLease() bool    { return h.Leader() == h.node && h.hasLease.Load() }
-func (h logHandle) Leader() kv.NodeID { return kv.NodeID(h.leader.Load()) }
-func (logHandle) AwaitsVoters() bool  { return false }
+func (h logHandle) HasLease() bool           { return h.Leader() == h.node && h.hasLease.Load() }
+func (h logHandle) Leader() clusterid.NodeID { return clusterid.NodeID(h.leader.Load()) }
+func (logHandle) AwaitsVoters() bool         { return false }
 
 func (h logHandle) LeadTime() time.Duration { return globalLead }
 func (h logHandle) NoteRead()               {}
@@ -218,7 +219,7 @@ func (h logHandle) Wake() {
 
 func (c *testCluster) startLog(group *topology.Group) {
 	log := &scriptedLog{cluster: c, wake: make(chan struct{}, 1),
-		replicas: map[kv.NodeID]*host.Replica{}, applied: map[kv.NodeID]int{}, stalled: map[kv.NodeID]bool{}}
+		replicas: map[clusterid.NodeID]*host.Replica{}, applied: map[clusterid.NodeID]int{}, stalled: map[clusterid.NodeID]bool{}}
 	c.logs[group.ID] = log
 	for id, node := range c.nodes {
 		log.replicas[id] = node.host.AddReplica(group)
@@ -252,7 +253,7 @@ func (l *scriptedLog) update(change func()) {
 func (l *scriptedLog) step() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	leader, members := kv.NodeID(l.leader.Load()), l.cluster.topology.Nodes
+	leader, members := clusterid.NodeID(l.leader.Load()), l.cluster.topology.Nodes
 	if l.hasLease.Load() {
 		l.cluster.nodes[leader].clock.RequestTightBounds() // as replication does for an active group
 		data, closed := l.replicas[leader].TakeProposals()
@@ -276,7 +277,7 @@ func (l *scriptedLog) step() {
 }
 
 // applyNext delivers one entry to node. The caller holds the mutex.
-func (l *scriptedLog) applyNext(node kv.NodeID) {
+func (l *scriptedLog) applyNext(node clusterid.NodeID) {
 	entry := l.entries[l.applied[node]]
 	l.applied[node]++
 	l.replicas[node].Apply(uint64(l.applied[node]), entry.data)
@@ -286,10 +287,10 @@ func (l *scriptedLog) applyNext(node kv.NodeID) {
 }
 
 // changeLeader drops the uncommitted entries and elects leader after the wait of S3.
-func (l *scriptedLog) changeLeader(leader kv.NodeID) {
+func (l *scriptedLog) changeLeader(leader clusterid.NodeID) {
 	l.update(func() {
 		l.hasLease.Store(false)
-		if previous := kv.NodeID(l.leader.Swap(uint32(leader))); previous != 0 {
+		if previous := clusterid.NodeID(l.leader.Swap(uint32(leader))); previous != 0 {
 			l.replicas[previous].StopLeading()
 		}
 		l.entries, l.holdsCommits = l.entries[:l.commitIndex], false
@@ -302,7 +303,7 @@ func (l *scriptedLog) changeLeader(leader kv.NodeID) {
 }
 
 // restore makes node's replica forget its memory and replay the log from its checkpoint.
-func (l *scriptedLog) restore(node kv.NodeID) {
+func (l *scriptedLog) restore(node clusterid.NodeID) {
 	l.update(func() {
 		index, err := l.replicas[node].Restore(nil)
 		if err != nil {
@@ -312,7 +313,7 @@ func (l *scriptedLog) restore(node kv.NodeID) {
 	})
 }
 
-func (l *scriptedLog) setStalled(isStalled bool, nodes ...kv.NodeID) {
+func (l *scriptedLog) setStalled(isStalled bool, nodes ...clusterid.NodeID) {
 	l.update(func() {
 		for _, node := range nodes {
 			l.stalled[node] = isStalled

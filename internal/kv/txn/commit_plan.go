@@ -4,10 +4,13 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn/commit"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // PredictCommit implements kv.Txn.
@@ -18,12 +21,12 @@ func (t *transaction) PredictCommit() kv.CommitKind {
 	if t.writes.getPosition() == 0 {
 		return kv.NoCommit
 	}
-	isGlobal := t.attempts.HasLocksIn(kv.GlobalGroup)
+	isGlobal := t.attempts.HasLocksIn(clusterid.GlobalGroup)
 	for written := range t.writes.listFinal {
-		isGlobal = isGlobal || kv.GetPartition(written.Key).Home != t.gateway.host.Region
+		isGlobal = isGlobal || kvkey.GetPartition(written.Key).Home != t.gateway.host.Region
 	}
 	for _, read := range t.reads.spans {
-		isGlobal = isGlobal || t.isRemote(kv.GetPartition(read.Span.Start).Home)
+		isGlobal = isGlobal || t.isRemote(kvkey.GetPartition(read.Span.Start).Home)
 	}
 	if isGlobal {
 		return kv.GlobalCommit
@@ -38,11 +41,11 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 	plan := commit.Plan{ByteCount: t.byteCount, Participants: memory.participantLists.Make(typicalParticipantCount)}
 	for i, read := range t.reads.spans {
 		remainingCount := len(t.reads.spans) - i
-		if kv.GetPartition(read.Span.Start).Home == kv.GlobalHome {
+		if kvkey.GetPartition(read.Span.Start).Home == clusterid.GlobalHome {
 			plan.GlobalReads = append(reserveCapacity(&memory.reads, plan.GlobalReads, remainingCount), read)
 			continue
 		}
-		t.gateway.splitByGroup(read, func(group kv.GroupID, part protocol.Read) {
+		t.gateway.splitByGroup(read, func(group clusterid.GroupID, part protocol.Read) {
 			prepare := memory.getOrAddPrepare(&plan, group, part.Span.Start)
 			prepare.Reads = append(reserveCapacity(&memory.reads, prepare.Reads, remainingCount), part)
 		})
@@ -74,7 +77,7 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 
 func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
 	group := t.gateway.router.RouteKey(write.Key)
-	if group != kv.GlobalGroup {
+	if group != clusterid.GlobalGroup {
 		memory := t.session.committer.memory
 		prepare := memory.getOrAddPrepare(plan, group, write.Key)
 		prepare.Writes = append(reserveCapacity(&memory.writes, prepare.Writes, t.writes.getPosition()), write)
@@ -84,18 +87,18 @@ func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
 		return
 	}
 	invariant.Assert(write.Kind != protocol.Add, "a global row has no deltas")
-	if write.Kind == protocol.Replace && write.Changed&kv.Existence == 0 {
-		write.Kind, write.Value = protocol.Patch, kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
+	if write.Kind == protocol.Replace && write.Changed&kvrow.Existence == 0 {
+		write.Kind, write.Value = protocol.Patch, kvrow.ReplaceColumns(nil, nil, write.Value, write.Changed)
 	}
 	plan.GlobalWrites = append(plan.GlobalWrites, write)
 }
 
 // getOrAddPrepare returns the prepare for group, which owns key.
-func (m *commitMemory) getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key []byte) *protocol.PrepareRequest {
+func (m *commitMemory) getOrAddPrepare(plan *commit.Plan, group clusterid.GroupID, key []byte) *protocol.PrepareRequest {
 	participant := plan.FindParticipant(group)
 	if participant == nil {
 		participant = m.participants.New(commit.Participant{
-			Prepare: protocol.PrepareRequest{Group: group}, Home: kv.GetPartition(key).Home,
+			Prepare: protocol.PrepareRequest{Group: group}, Home: kvkey.GetPartition(key).Home,
 		})
 		plan.Participants = append(plan.Participants, participant)
 	}
@@ -120,7 +123,7 @@ func (t *transaction) needsPrepare(read protocol.Read) bool {
 		return true
 	}
 	// Both read and a logged one are valid at the snapshot, so they agree. A hold protects the row's existence.
-	unprotected := read.Columns &^ kv.Existence
+	unprotected := read.Columns &^ kvrow.Existence
 	for ; entry != nil; entry = t.writes.findBefore(entry.previous, end) {
 		unprotected &^= entry.loggedReadColumns
 	}

@@ -4,16 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 func TestS7ChangedReadsAbort(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		for _, written := range []kv.Partition{partitionA, partitionB, partitionW} {
+		for _, written := range []kvkey.Partition{partitionA, partitionB, partitionW} {
 			key := newKey(partitionA, "row")
 			pointReader, spanReader := c.begin(2), c.begin(2)
 			pointReader.get(key)
-			spanReader.scan(kv.Scan{Span: kv.PrefixSpan(key)})
+			spanReader.scan(kv.Scan{Span: kvkey.PrefixSpan(key)})
 			pointReader.put(newKey(written, "first"), 1)
 			spanReader.put(newKey(written, "second"), 1)
 			c.begin(1).put(key, 1).commit()
@@ -29,7 +31,7 @@ func TestS7ReadsStayLockedUntilTheOutcome(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		first, second := newKey(partitionA, "first"), newKey(partitionW, "second")
 		reader := c.begin(1)
-		reader.scan(kv.Scan{Span: kv.PrefixSpan(first)})
+		reader.scan(kv.Scan{Span: kvkey.PrefixSpan(first)})
 		committed := startOperation(reader.put(second, 1).tryCommit)
 		time.Sleep(10 * time.Millisecond)
 		c.begin(1).put(first, 1).commit()
@@ -92,7 +94,7 @@ func TestUnusedColumnsDoNotConflict(t *testing.T) {
 
 func TestS8LocalCommitNeedsCurrentGlobalReads(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		price, order := newKey(kv.UnleasedGlobal, "price"), newKey(partitionA, "order")
+		price, order := newKey(kvkey.UnleasedGlobal, "price"), newKey(partitionA, "order")
 		buyer := c.begin(2)
 		buyer.put(order, 1).get(price)
 		c.begin(3).put(price, 1).commit()
@@ -111,17 +113,17 @@ func TestS8LocalCommitNeedsCurrentGlobalReads(t *testing.T) {
 
 func TestS9GlobalLeaderChecksFutureVersions(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		first, second := newKey(kv.UnleasedGlobal, "first"), newKey(kv.UnleasedGlobal, "second")
+		first, second := newKey(kvkey.UnleasedGlobal, "first"), newKey(kvkey.UnleasedGlobal, "second")
 		for _, isApplied := range []bool{true, false} {
 			winner, loser := c.begin(1), c.begin(2)
 			winner.put(first, 1).get(second)
 			loser.put(second, 1).get(first)
-			c.logs[kv.GlobalGroup].setHoldsCommits(!isApplied)
+			c.logs[clusterid.GlobalGroup].setHoldsCommits(!isApplied)
 			won := startOperation(winner.tryCommit)
 			time.Sleep(20 * time.Millisecond)
 			lost := startOperation(loser.tryCommit)
 			time.Sleep(20 * time.Millisecond)
-			c.logs[kv.GlobalGroup].setHoldsCommits(false)
+			c.logs[clusterid.GlobalGroup].setHoldsCommits(false)
 			c.expectCode(<-won, "")
 			c.expectCode(<-lost, "40001")
 			time.Sleep(time.Second)
@@ -150,7 +152,7 @@ func TestS9FirstRecordWins(t *testing.T) {
 
 func TestS10CommitIsSettledBeforeAcknowledgementAndRelease(t *testing.T) {
 	runCluster(t, slowClocks, func(c *testCluster) {
-		price, row := newKey(kv.UnleasedGlobal, "price"), newKey(partitionB, "row")
+		price, row := newKey(kvkey.UnleasedGlobal, "price"), newKey(partitionB, "row")
 		c.begin(3).put(price, 1).commit()
 		expectEqual(c, "read after the acknowledgement", c.read(5, price), 1)
 
@@ -245,7 +247,7 @@ func TestCommitWithLostReplyIsAppliedOnce(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock := newKey(partitionA, "stock")
 		c.begin(1).put(stock, 10).commit()
-		for _, path := range []struct{ gateway, leader kv.NodeID }{{2, 1}, {5, 3}} {
+		for _, path := range []struct{ gateway, leader clusterid.NodeID }{{2, 1}, {5, 3}} {
 			buyer := c.begin(path.gateway)
 			buyer.reserve(stock, 1)
 			c.setBlocked(path.leader, path.gateway, true)
@@ -267,7 +269,7 @@ func TestCommitWithLostReplyIsAppliedOnce(t *testing.T) {
 
 func TestDeadlockAbortsTheYoungest(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		for _, partition := range []kv.Partition{partitionA, partitionB, partitionW, kv.LeasedGlobal} {
+		for _, partition := range []kvkey.Partition{partitionA, partitionB, partitionW, kvkey.LeasedGlobal} {
 			first, second := newKey(partitionA, "first"), newKey(partition, "second")
 			older := c.begin(1).put(first, 1)
 			time.Sleep(time.Millisecond)
@@ -305,9 +307,9 @@ func TestReplicasRecoverFromCheckpoints(t *testing.T) {
 		const initialStock, orderCount = 1000, 80
 		c.begin(1).put(stock, initialStock).commit()
 		for count := int64(1); count <= orderCount; count++ {
-			buyer := c.begin(kv.NodeID(1 + count%4))
+			buyer := c.begin(clusterid.NodeID(1 + count%4))
 			buyer.put(order, count).reserve(stock, 1)
-			c.logs[kv.GroupID(1+count%3)].restore(5)
+			c.logs[clusterid.GroupID(1+count%3)].restore(5)
 			buyer.commit()
 			reader := c.begin(5)
 			expectEqual(c, "order", reader.get(order), count)

@@ -9,6 +9,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // conditionRead is what a granted escrow update has read: its row exists, the changed columns are not
@@ -28,7 +30,7 @@ type conditionRead struct {
 
 // convertToRead returns a read of the exact values that the conditions depend on.
 func (c *conditionRead) convertToRead(timestamp hlc.Timestamp) protocol.Read {
-	return protocol.Read{Span: kv.Span{Start: c.key}, Columns: c.hold.GetColumns(), Timestamp: timestamp}
+	return protocol.Read{Span: kvkey.Span{Start: c.key}, Columns: c.hold.GetColumns(), Timestamp: timestamp}
 }
 
 // checkConditions reports whether all of conditions are true at timestamp.
@@ -100,14 +102,14 @@ func (t *transaction) includeConditionsInCommit() {
 // earlier is the key's buffered delta, or nil.
 func newZeroDelta(condition *conditionRead, earlier *bufferedWrite) protocol.Write {
 	hold := *condition.hold
-	write := protocol.Write{Key: condition.key, Kind: protocol.Add, Value: kv.NewRow(nil), Hold: &hold}
+	write := protocol.Write{Key: condition.key, Kind: protocol.Add, Value: kvrow.NewRow(nil), Hold: &hold}
 	for fields := hold.Total.Fields(); fields.NextIncrement(); {
 		write.Value = write.Value.AppendInt(fields.Column, 0)
 		write.Changed |= fields.Column.Set()
 	}
 	hold.Total = write.Value
 	if earlier != nil {
-		hold.Total = kv.CombineDeltas(nil, earlier.Value, write.Value)
+		hold.Total = kvrow.CombineDeltas(nil, earlier.Value, write.Value)
 	}
 	return write
 }
@@ -128,8 +130,8 @@ func combineDeltas(earlier *bufferedWrite, write protocol.Write) protocol.Write 
 }
 
 // recordRejection records the read behind the response NoRow or Violated. For the latter it returns the row.
-func (t *transaction) recordRejection(key []byte, guards []kv.Condition, response *protocol.Response) kv.Row {
-	read := protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: response.Timestamp}
+func (t *transaction) recordRejection(key []byte, guards []kv.Condition, response *protocol.Response) kvrow.Row {
+	read := protocol.Read{Span: kvkey.Span{Start: key}, Columns: kvrow.AllColumns, Timestamp: response.Timestamp}
 	if response.Status == protocol.Violated {
 		t.addRead(read)
 		return response.Rows[0]
@@ -146,15 +148,15 @@ func (t *transaction) canSendConditions(keys [][]byte) bool {
 }
 
 // emptyRow stands for a row that exists, in a read that uses none of its values.
-var emptyRow = kv.NewRow(nil)
+var emptyRow = kvrow.NewRow(nil)
 
 // readsOnlyExistence reports whether the conditions of any hold on the row answer a read with options.
 func readsOnlyExistence(options kv.ReadOptions) bool {
-	return options.Columns&^kv.Existence == 0 && options.Lock == kv.NoLock && !options.LockShared
+	return options.Columns&^kvrow.Existence == 0 && options.Lock == kv.NoLock && !options.LockShared
 }
 
 // getReadColumns returns the columns of its response that the transaction may rely on.
-func (c *readCall) getReadColumns() kv.ColumnSet {
+func (c *readCall) getReadColumns() kvrow.ColumnSet {
 	if c.Response.LockedColumns != 0 {
 		return c.Response.LockedColumns
 	}

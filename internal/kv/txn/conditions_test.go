@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // dropLocks makes group A forget every lock that is not logged.
@@ -23,9 +25,9 @@ func (c *testCluster) commitReservation(key []byte, quantity int64) {
 
 // spillWrites makes the transaction a bulk transaction.
 func (c *client) spillWrites() {
-	row := kv.NewRow(nil).AppendBytes(otherColumn, make([]byte, 1<<20))
+	row := kvrow.NewRow(nil).AppendBytes(otherColumn, make([]byte, 1<<20))
 	for i := range 5 {
-		c.cluster.expectCode(c.Put(newKey(partitionB, fmt.Sprint("large", i)), row, kv.AllColumns), "")
+		c.cluster.expectCode(c.Put(newKey(partitionB, fmt.Sprint("large", i)), row, kvrow.AllColumns), "")
 	}
 }
 
@@ -95,7 +97,7 @@ func TestS7GuardSurvivesSavepointRollback(t *testing.T) {
 
 func TestGrantThatNeedsARestockMovesTheSnapshot(t *testing.T) {
 	for _, initial := range []int64{0, absent} {
-		for _, gateway := range []kv.NodeID{2, 4} {
+		for _, gateway := range []clusterid.NodeID{2, 4} {
 			runCluster(t, nil, func(c *testCluster) {
 				stock, delivery := newKey(partitionA, "stock"), newKey(partitionB, "delivery")
 				c.begin(3).put(stock, initial).commit()

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvrow"
 )
 
 // An escrow update in the gateway's region sends its leader no request if a fresh read of the row at a follower (S26)
@@ -72,7 +74,7 @@ func (t *transaction) maybeDeferHold(ctx context.Context, hold *escrowCall) erro
 	t.session.deferral.holds = append(t.session.deferral.holds, deferredHold{count, t.statement.Profile})
 	hold.isDeferred, hold.Response, hold.decoded.Timestamp = true, &hold.decoded, now
 	if len(hold.thresholds) > 0 {
-		hold.decoded.Rows = []kv.Row{row}
+		hold.decoded.Rows = []kvrow.Row{row}
 	}
 	return nil
 }
@@ -92,14 +94,14 @@ func (t *transaction) mayDeferHold(hold *escrowCall) bool {
 
 // readRowAtFollower returns the row of hold from a follower on this node or in its zone, or nil. The row reflects every
 // commit that was acknowledged before now (S26), and the columns of hold have not changed since the snapshot.
-func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, now hlc.Timestamp) (kv.Row, error) {
+func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, now hlc.Timestamp) (kvrow.Row, error) {
 	host, group := t.gateway.host, t.gateway.router.RouteKey(hold.write.Key)
 	voter := t.gateway.router.FindZoneFollower(group)
 	if voter == 0 {
 		return nil, nil
 	}
 	c := newReadCall(&protocol.ReadRequest{
-		Group: group, Columns: kv.Existence | hold.write.Hold.GetColumns() | protocol.GetConditionColumns(hold.thresholds),
+		Group: group, Columns: kvrow.Existence | hold.write.Hold.GetColumns() | protocol.GetConditionColumns(hold.thresholds),
 		Timestamp: now, UncertaintyLimit: host.Clock.GetUncertaintyLimit(), AllowsFollower: true, Txn: t.id,
 	})
 	defer c.release()
@@ -108,7 +110,7 @@ func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, n
 	}
 	c.Group, c.Home, c.read.Keys = group, host.Region, append(c.read.Keys, hold.write.Key)
 	if c.IsLocalOnly = voter == host.Node; !c.IsLocalOnly {
-		c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{voter}}
+		c.Nearby = &router.NearbyReplicas{Nodes: []clusterid.NodeID{voter}}
 	}
 	err := t.calls.RunCalls(ctx, []*call{&c.call}, router.CallOptions{Retry: router.RetryNever})
 	if err != nil || c.Response.Status != protocol.OK || c.Response.LastChange > t.getValidTimestamp() {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 const deepStock = 1_000_000
@@ -32,7 +35,9 @@ func (c *testCluster) beginUnderCurrentLease() *client {
 	return c.beginWithProfile(3, profile)
 }
 
-func (c *testCluster) countLocks(node kv.NodeID) int { return len(c.nodes[node].host.ListLocks()) }
+func (c *testCluster) countLocks(node clusterid.NodeID) int {
+	return len(c.nodes[node].host.ListLocks())
+}
 
 func runWithDeepStock(t *testing.T, test func(*testCluster)) {
 	runCluster(t, nil, func(c *testCluster) {
@@ -81,7 +86,7 @@ func TestS26DeferralSeesEveryAcknowledgedCommit(t *testing.T) {
 			t.Run(fmt.Sprint(name, isFollowerStalled), func(t *testing.T) {
 				runWithDeepStock(t, func(c *testCluster) {
 					earlierBuyer := c.beginDeferring()
-					c.expectCode(earlierBuyer.Get(c.Context(), [][]byte{deferredKey}, kv.ReadOptions{}, make([]kv.Row, 1)), "")
+					c.expectCode(earlierBuyer.Get(c.Context(), [][]byte{deferredKey}, kv.ReadOptions{}, make([]kvrow.Row, 1)), "")
 					c.logs[groupA].setStalled(isFollowerStalled, 3)
 					writer := c.begin(1)
 					emptyRow(writer)
@@ -175,10 +180,10 @@ func TestConcurrentBuyersOfTheLastUnitsRarelyFail(t *testing.T) {
 }
 
 // checkOut reads a cart and its stock, reserves each line, inserts an order, empties the cart and commits.
-func (c *client) checkOut(profiles *[3]kv.StatementProfile, cart kv.Span, stockKeys [][]byte, orderKey []byte) {
+func (c *client) checkOut(profiles *[3]kv.StatementProfile, cart kvkey.Span, stockKeys [][]byte, orderKey []byte) {
 	c.options = kv.StatementOptions{Profile: &profiles[0], Locks: kv.LocksAfterHolds}
 	c.scanKeys(cart, kv.ReadOptions{Columns: valueColumn.Set()})
-	c.cluster.expectCode(c.Get(c.cluster.Context(), stockKeys, kv.ReadOptions{}, make([]kv.Row, len(stockKeys))), "")
+	c.cluster.expectCode(c.Get(c.cluster.Context(), stockKeys, kv.ReadOptions{}, make([]kvrow.Row, len(stockKeys))), "")
 	c.options = kv.StatementOptions{Profile: &profiles[1], Locks: kv.VerifiedLocks}
 	for _, key := range stockKeys {
 		expectEqual(c.cluster, "result", c.reserve(key, 1), kv.EscrowApplied)
@@ -229,10 +234,10 @@ func TestReadFailsIfTheDeferredConditionOfItsRowIsFalse(t *testing.T) {
 	options := kv.ReadOptions{Columns: valueColumn.Set(), SeeStatementWrites: true}
 	for name, readRow := range map[string]func(*client) error{
 		"get": func(buyer *client) error {
-			return buyer.Get(buyer.cluster.Context(), [][]byte{deferredKey}, options, make([]kv.Row, 1))
+			return buyer.Get(buyer.cluster.Context(), [][]byte{deferredKey}, options, make([]kvrow.Row, 1))
 		},
 		"scan": func(buyer *client) error {
-			return buyer.Scan(buyer.cluster.Context(), []kv.Scan{{Span: kv.PrefixSpan(deferredKey)}}, options)
+			return buyer.Scan(buyer.cluster.Context(), []kv.Scan{{Span: kvkey.PrefixSpan(deferredKey)}}, options)
 		},
 	} {
 		for stock, expectedCode := range map[int64]string{0: "40001", 1: ""} {

@@ -11,8 +11,9 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -22,7 +23,7 @@ const diskReservationTimeout = time.Second
 
 // SetFullDisks makes the gateway refuse growth of the groups in which one of nodes votes, and of the global
 // group, which every node stores.
-func (g *Gateway) SetFullDisks(nodes []kv.NodeID) {
+func (g *Gateway) SetFullDisks(nodes []clusterid.NodeID) {
 	if len(nodes) == 0 {
 		g.fullDisks.Store(nil)
 	} else {
@@ -35,7 +36,7 @@ func (g *Gateway) SetFullDisks(nodes []kv.NodeID) {
 func isGrowth(write *protocol.Write) bool {
 	storesValues := write.Kind == protocol.Replace && len(write.Value) > 0 ||
 		write.Kind == protocol.Add && write.Value.HasAssignments()
-	return storesValues && !kv.GetIndexID(write.Key).IsInternal()
+	return storesValues && !kvkey.GetIndexID(write.Key).IsInternal()
 }
 
 // checkGrowth returns 53100 if write would add data to a full disk.
@@ -55,11 +56,11 @@ func (g *Gateway) checkGrowth(write *protocol.Write) error {
 
 // reserveDiskSpace returns 53100 unless the nodes that checkGrowth considers have space for the rowSizes of their
 // groups. They write the rows of a bulk transaction after its commit, and before compactions free its chunks.
-func (t *transaction) reserveDiskSpace(ctx context.Context, rowSizes map[kv.GroupID]*storedSizeEstimator) error {
+func (t *transaction) reserveDiskSpace(ctx context.Context, rowSizes map[clusterid.GroupID]*storedSizeEstimator) error {
 	if t.gateway.hasDiskSpace == nil {
 		return nil
 	}
-	view, nodeBytes := t.gateway.host.GetTopology(), map[kv.NodeID]uint64{}
+	view, nodeBytes := t.gateway.host.GetTopology(), map[clusterid.NodeID]uint64{}
 	for id, size := range rowSizes {
 		for _, node := range view.ListNodes() {
 			if group := view.Groups[id]; group != nil && mustStoreGroup(node.ID, group) {
@@ -77,7 +78,7 @@ func (t *transaction) reserveDiskSpace(ctx context.Context, rowSizes map[kv.Grou
 	return err
 }
 
-func (t *transaction) requestDiskSpace(ctx context.Context, nodeBytes map[kv.NodeID]uint64) error {
+func (t *transaction) requestDiskSpace(ctx context.Context, nodeBytes map[clusterid.NodeID]uint64) error {
 	eventloop.Detach()
 	callContext, cancel := context.WithTimeout(ctx, diskReservationTimeout)
 	defer cancel()
@@ -101,11 +102,11 @@ func (t *transaction) requestDiskSpace(ctx context.Context, nodeBytes map[kv.Nod
 }
 
 // mustStoreGroup is false for a read replica of a regional group, which a node drops if it lacks the space.
-func mustStoreGroup(node kv.NodeID, group *topology.Group) bool {
-	return group.ID == kv.GlobalGroup || slices.Contains(group.Voters, node)
+func mustStoreGroup(node clusterid.NodeID, group *topology.Group) bool {
+	return group.ID == clusterid.GlobalGroup || slices.Contains(group.Voters, node)
 }
 
-func newDiskFullError(node kv.NodeID) error {
+func newDiskFullError(node clusterid.NodeID) error {
 	err := pgerror.New(pgerrcode.DiskFull, "the disk of node %d is full except for its reserve", node)
 	err.Hint = "Delete rows, drop a table, or enlarge the disk."
 	return err

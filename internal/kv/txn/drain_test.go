@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 type responseChannel chan *protocol.Response
@@ -17,7 +19,7 @@ func (c responseChannel) Respond(response *protocol.Response) { c <- response }
 // commit that it lacks.
 func TestS4LargeBatchIsCutBelowItsRemainingWrites(t *testing.T) {
 	const commitCount, rowBytes = 8, 600 << 10
-	for group, partition := range map[kv.GroupID]kv.Partition{groupA: partitionA, kv.GlobalGroup: kv.UnleasedGlobal} {
+	for group, partition := range map[clusterid.GroupID]kvkey.Partition{groupA: partitionA, clusterid.GlobalGroup: kvkey.UnleasedGlobal} {
 		runCluster(t, nil, func(c *testCluster) {
 			log, leader := c.logs[group], c.nodes[c.topology.Groups[group].Voters[0]].host
 			log.setStalled(true, 5)
@@ -25,9 +27,9 @@ func TestS4LargeBatchIsCutBelowItsRemainingWrites(t *testing.T) {
 			log.update(func() {
 				for number := range commitCount {
 					id := protocol.TxnID{Gateway: leader.Node, Start: leader.Clock.Now()}
-					writes := []protocol.Write{{Key: newNumberedKey(partition, number), Changed: kv.AllColumns, Value: newLargeRow(1, rowBytes)}}
+					writes := []protocol.Write{{Key: newNumberedKey(partition, number), Changed: kvrow.AllColumns, Value: newLargeRow(1, rowBytes)}}
 					var request protocol.Request = &protocol.PrepareRequest{Group: group, Txn: id, Attempt: 1, ValidThrough: hlc.MaxTimestamp, Writes: writes}
-					if group == kv.GlobalGroup {
+					if group == clusterid.GlobalGroup {
 						request = &protocol.CommitRequest{Txn: id, OldestPrepare: id.Start, Writes: writes}
 					}
 					leader.Router.Start(leader.Node, request, responses)

@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn/commit"
 	"regionsql/internal/topology"
@@ -31,7 +31,7 @@ func (t *transaction) RequireRegionDurability() { t.durability.isRequired = true
 
 // recordReadDependency notes the changes that the response of answered reflects.
 func (t *transaction) recordReadDependency(answered *call) {
-	if answered.Home == kv.GlobalHome {
+	if answered.Home == clusterid.GlobalHome {
 		return
 	}
 	d := &t.durability
@@ -51,7 +51,7 @@ func newDurabilityError(hint, format string, arguments ...any) error {
 // checkRegionDurability returns an error unless a frontier covers each of participants.
 func (g *Gateway) checkRegionDurability(participants []*commit.Participant) error {
 	view := g.host.GetTopology()
-	if leading := view.Nodes[view.Groups[kv.GlobalGroup].Voters[0]]; view.GetMaxLosses(leading.Region) == 0 {
+	if leading := view.Nodes[view.Groups[clusterid.GlobalGroup].Voters[0]]; view.GetMaxLosses(leading.Region) == 0 {
 		return newDurabilityError("Add regions.", "fewer than 3 regions have nodes")
 	}
 	for _, participant := range participants {
@@ -97,7 +97,7 @@ func (t *transaction) AwaitDurableReads(parent context.Context) error {
 	host := t.gateway.host
 	timestamp := max(t.durability.lastChange, host.Clock.Now().Add(-protocol.FlushDelay))
 	for homes := t.durability.readHomes; homes != 0; homes &= homes - 1 {
-		home := kv.RegionID(bits.TrailingZeros64(homes))
+		home := clusterid.RegionID(bits.TrailingZeros64(homes))
 		if host.GetLoggedFrontier(home) < timestamp && host.GetTopology().GetExportPolicy(home).EnforcedLosses > 0 {
 			ctx, endWait := t.calls.BeginWait(parent, t.calls.GetOutcomeDeadline())
 			err := host.AwaitFrontier(ctx, home, timestamp)

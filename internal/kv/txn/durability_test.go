@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 )
 
-func (c *testCluster) beginDurable(node kv.NodeID) *client {
+func (c *testCluster) beginDurable(node clusterid.NodeID) *client {
 	durable := c.begin(node)
 	durable.RequireRegionDurability()
 	return durable
@@ -67,7 +67,7 @@ func TestDurableCommitIsUnknownIfItsGroupStopsExporting(t *testing.T) {
 // Node 2 stops receiving the global log, and so does not learn of a group whose commits its own may have read.
 func TestX1GatewayThatLacksAGroupAcknowledgesNoDurableCommit(t *testing.T) {
 	runExportingCluster(t, func(c *testCluster) {
-		c.logs[kv.GlobalGroup].setStalled(true, 2)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 2)
 		c.setExportState(newGroup, topology.Exported)
 		c.expectCode(c.beginDurable(2).put(keyInA, 1).tryCommit(), "40003")
 	})

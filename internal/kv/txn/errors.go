@@ -4,6 +4,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -30,8 +31,8 @@ func (t *transaction) failOn(contested *protocol.Read, err *pgerror.Error) error
 }
 
 // failWithConflict fails the transaction because a row homed in home changed after it was read.
-func (t *transaction) failWithConflict(home kv.RegionID, changed *protocol.Read) error {
-	t.retry.hasGlobalConflict = home == kv.GlobalHome
+func (t *transaction) failWithConflict(home clusterid.RegionID, changed *protocol.Read) error {
+	t.retry.hasGlobalConflict = home == clusterid.GlobalHome
 	if t.retry.hasGlobalConflict {
 		return t.failOn(changed, newSerializationError("a concurrent change of a global table or of the schema"))
 	}
@@ -53,7 +54,7 @@ func (t *transaction) convertRefusal(refused *call) error {
 }
 
 func (t *transaction) convertStatus(
-	status protocol.Status, group kv.GroupID, home kv.RegionID, contested *protocol.Read,
+	status protocol.Status, group clusterid.GroupID, home clusterid.RegionID, contested *protocol.Read,
 ) error {
 	switch status {
 	case protocol.Conflict:

@@ -9,13 +9,15 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // holdRequest is the part of a protocol.EscrowRequest that a kv.Escrow determines.
 type holdRequest struct {
 	write         protocol.Write
 	thresholds    []kv.Condition
-	readColumns   kv.ColumnSet
+	readColumns   kvrow.ColumnSet
 	readsAtCommit bool
 }
 
@@ -42,7 +44,7 @@ func (t *transaction) newEscrowCall(escrow *kv.Escrow, earlier *bufferedWrite) *
 	hold := escrowCallPool.Get().(*escrowCall)
 	hold.holdRequest = holdRequest{write, thresholds, escrow.ReadColumns, escrow.CommittedRow != nil}
 	hold.transaction, hold.ResponseBuffer = t, &hold.decoded
-	hold.Home, hold.Builder = kv.GetPartition(write.Key).Home, hold
+	hold.Home, hold.Builder = kvkey.GetPartition(write.Key).Home, hold
 	return hold
 }
 

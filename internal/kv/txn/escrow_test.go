@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // The buyer depends on the restock, so whatever starts after the buyer must see the new price.
 func TestS10HoldDoesNotRelyOnAnUnsettledDelta(t *testing.T) {
 	runCluster(t, slowClocks, func(c *testCluster) {
-		price, stock := newKey(kv.UnleasedGlobal, "price"), newKey(partitionA, "stock")
+		price, stock := newKey(kvkey.UnleasedGlobal, "price"), newKey(partitionA, "stock")
 		c.begin(3).put(price, 1).put(stock, 0).commit()
 		restocker := c.begin(3).put(price, 2)
 		restocker.reserve(stock, -5)

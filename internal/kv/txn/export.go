@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -14,8 +15,8 @@ import (
 )
 
 // RequireExport implements kv.Txn.
-func (t *transaction) RequireExport(region kv.RegionID, since hlc.Timestamp) {
-	if region == kv.GlobalHome {
+func (t *transaction) RequireExport(region clusterid.RegionID, since hlc.Timestamp) {
+	if region == clusterid.GlobalHome {
 		return
 	}
 	through := t.gateway.host.Clock.GetUncertaintyLimit()
@@ -25,7 +26,7 @@ func (t *transaction) RequireExport(region kv.RegionID, since hlc.Timestamp) {
 
 // isExported reports whether a global commit must wait for the export of its prepare in the group (X2, X6). That includes
 // a group that does not limit the frontier yet: a recovery must know of the prepare as soon as the group does.
-func (g *Gateway) isExported(id kv.GroupID) bool {
+func (g *Gateway) isExported(id clusterid.GroupID) bool {
 	view := g.host.GetTopology()
 	group := view.Groups[id]
 	return group != nil && !view.IsExcluded(group.Partition)
@@ -33,7 +34,7 @@ func (g *Gateway) isExported(id kv.GroupID) bool {
 
 // awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. It first
 // aborts the attempts and releases the locks, which would stall other regions. A prepare takes them again (S7).
-func (t *transaction) awaitCurrentFrontier(ctx context.Context, region kv.RegionID) error {
+func (t *transaction) awaitCurrentFrontier(ctx context.Context, region clusterid.RegionID) error {
 	host := t.gateway.host
 	for isFirst := true; host.IsFrontierStalled(region); isFirst = false {
 		if isFirst {
@@ -74,7 +75,7 @@ func (g *Gateway) recordGlobalWrite(timestamp hlc.Timestamp) {
 }
 
 // findStalledRegion returns a region with a stalled frontier that the planned attempt would wait for, or zero.
-func (c *committer) findStalledRegion(t *transaction) kv.RegionID {
+func (c *committer) findStalledRegion(t *transaction) clusterid.RegionID {
 	for _, participant := range c.participants {
 		if participant.IsExported && t.gateway.host.IsFrontierStalled(participant.Home) && t.PredictCommit() == kv.GlobalCommit {
 			return participant.Home

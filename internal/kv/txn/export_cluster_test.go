@@ -6,17 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
 )
 
 const (
-	east kv.RegionID = 1
-	west kv.RegionID = 2
+	east clusterid.RegionID = 1
+	west clusterid.RegionID = 2
 	// newGroup has no replica and no log, so its witnesses never report.
-	newGroup kv.GroupID = 5
+	newGroup clusterid.GroupID = 5
 )
 
 // runExportingCluster is runCluster with k = 1. Each read replica is also a witness, which reports what it has
@@ -25,7 +27,7 @@ func runExportingCluster(t *testing.T, test func(*testCluster)) {
 	runCluster(t, nil, func(c *testCluster) {
 		records := []topology.Record{
 			&topology.Region{ID: 3, Name: "south"}, &topology.Node{ID: nodeCount + 1, Region: 3},
-			&topology.Group{ID: kv.GlobalGroup, Version: 1, Voters: []kv.NodeID{3, 4, nodeCount + 1}},
+			&topology.Group{ID: clusterid.GlobalGroup, Version: 1, Voters: []clusterid.NodeID{3, 4, nodeCount + 1}},
 			&topology.ExportPolicy{Region: east, ToleratedLosses: 1, EnforcedLosses: 1},
 			&topology.ExportPolicy{Region: west, ToleratedLosses: 1, EnforcedLosses: 1},
 		}
@@ -69,7 +71,7 @@ func (c *testCluster) reportWitnesses() {
 }
 
 // setExportStalled stops or resumes the log of group at all its witnesses.
-func (c *testCluster) setExportStalled(group kv.GroupID, isStalled bool) {
+func (c *testCluster) setExportStalled(group clusterid.GroupID, isStalled bool) {
 	c.logs[group].setStalled(isStalled, c.topology.Groups[group].ReadReplicas...)
 }
 
@@ -82,7 +84,7 @@ func (c *testCluster) beginTopologyChange(records ...topology.Record) *client {
 	for _, record := range records {
 		_, err := writer.tryGet(record.GetKey(), kv.ReadOptions{})
 		c.expectCode(err, "")
-		c.expectCode(writer.Put(record.GetKey(), topology.EncodeRow(record), kv.AllColumns), "")
+		c.expectCode(writer.Put(record.GetKey(), topology.EncodeRow(record), kvrow.AllColumns), "")
 	}
 	return writer
 }
@@ -92,9 +94,9 @@ func (c *testCluster) commitRecords(records ...topology.Record) {
 	c.beginTopologyChange(records...).commit()
 }
 
-func (c *testCluster) setExportState(id kv.GroupID, state topology.ExportState) {
+func (c *testCluster) setExportState(id clusterid.GroupID, state topology.ExportState) {
 	c.Helper()
-	group := &topology.Group{ID: id, Version: 1, Partition: partitionA, Voters: []kv.NodeID{1}, Witnesses: []kv.NodeID{4}}
+	group := &topology.Group{ID: id, Version: 1, Partition: partitionA, Voters: []clusterid.NodeID{1}, Witnesses: []clusterid.NodeID{4}}
 	if known := c.getView().Groups[id]; known != nil {
 		group = known.Edit()
 	}
@@ -103,7 +105,7 @@ func (c *testCluster) setExportState(id kv.GroupID, state topology.ExportState) 
 }
 
 // excludeGroup makes a group one of rows with read_replicas = 0. Its keys stay as they are.
-func (c *testCluster) excludeGroup(id kv.GroupID) {
+func (c *testCluster) excludeGroup(id clusterid.GroupID) {
 	c.Helper()
 	group := c.getView().Groups[id].Edit()
 	group.Partition.Class, group.ExportState = 0, topology.Unexported
@@ -111,7 +113,7 @@ func (c *testCluster) excludeGroup(id kv.GroupID) {
 }
 
 // storeRecoveryPoint recovers a fenced group to the logged frontier of its region.
-func (c *testCluster) storeRecoveryPoint(group kv.GroupID) {
+func (c *testCluster) storeRecoveryPoint(group clusterid.GroupID) {
 	c.Helper()
 	leader := c.nodes[3]
 	kept := leader.host.GetLoggedFrontier(c.getView().Groups[group].Partition.Home)

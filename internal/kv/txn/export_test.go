@@ -7,18 +7,21 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
 var (
 	keyInA, keyInB, keyInW = newKey(partitionA, "row"), newKey(partitionB, "row"), newKey(partitionW, "row")
-	globalKey              = newKey(kv.LeasedGlobal, "row")
+	globalKey              = newKey(kvkey.LeasedGlobal, "row")
 )
 
 // expectCommitAfterExport checks that writer commits only once the export of stalled has resumed.
-func (c *testCluster) expectCommitAfterExport(writer *client, stalled kv.GroupID) {
+func (c *testCluster) expectCommitAfterExport(writer *client, stalled clusterid.GroupID) {
 	c.Helper()
 	committed := startOperation(writer.tryCommit)
 	c.expectWaiting(committed, time.Second)
@@ -49,7 +52,7 @@ func TestX1NewGroupCountsAboveItsAssignment(t *testing.T) {
 		after := c.nodes[3].clock.Now()
 		c.setExportState(newGroup, topology.Exported)
 		time.Sleep(2 * protocol.FlushDelay)
-		c.logs[kv.GlobalGroup].restore(5)
+		c.logs[clusterid.GlobalGroup].restore(5)
 		logged := c.nodes[5].host.GetExports()
 		assignedAt := logged.EmptyThrough[newGroup]
 		expectEqual(c, "the assignment has the timestamp of its commit", before < assignedAt && assignedAt < after, true)
@@ -71,7 +74,7 @@ func TestX2CommitWaitsForItsLastHold(t *testing.T) {
 	})
 }
 
-func (c *testCluster) beginBulkWrite(partition kv.Partition) *client {
+func (c *testCluster) beginBulkWrite(partition kvkey.Partition) *client {
 	writer := c.begin(1)
 	for i := range 200 {
 		writer.put(newKey(partition, strconv.Itoa(i)), 1)
@@ -114,7 +117,7 @@ func TestX2WaitingCommitHasNoGlobalLockOrAnnouncement(t *testing.T) {
 	runExportingCluster(t, func(c *testCluster) {
 		c.setExportStalled(groupW, true)
 		waiting := c.begin(4).put(keyInW, 1)
-		c.expectCode(waiting.Put(globalKey, newRow(1), kv.AllColumns), "")
+		c.expectCode(waiting.Put(globalKey, newRow(1), kvrow.AllColumns), "")
 		committed := startOperation(waiting.tryCommit)
 		time.Sleep(wanRoundTrip)
 		duration := measureDuration(func() { c.begin(1).put(globalKey, 2).put(keyInA, 2).commit() })
@@ -186,7 +189,7 @@ func TestX2CommitOutlastsAStallAndAChangeOfTheGlobalLeader(t *testing.T) {
 		c.setExportStalled(groupW, true)
 		committed := startOperation(c.begin(1).put(keyInW, 1).tryCommit)
 		time.Sleep(500 * time.Millisecond)
-		c.logs[kv.GlobalGroup].changeLeader(4)
+		c.logs[clusterid.GlobalGroup].changeLeader(4)
 		c.expectWaiting(committed, 2500*time.Millisecond)
 		c.setExportStalled(groupW, false)
 		c.expectCode(<-committed, "")
@@ -197,13 +200,13 @@ func TestX2CommitWaitsForAGroupThatItsGatewayTookForExcluded(t *testing.T) {
 	runExportingCluster(t, func(c *testCluster) {
 		c.excludeGroup(groupA)
 		writer := c.begin(4).put(keyInA, 1)
-		c.logs[kv.GlobalGroup].setStalled(true, 4)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 4)
 		c.commitRecords(&topology.ExportPolicy{Region: east, Version: 1, ExportsAll: true, EnforcedLosses: 1})
 		c.setExportState(groupA, topology.Exported)
 		c.setExportStalled(groupA, true)
 		committed := startOperation(writer.tryCommit)
 		time.Sleep(time.Second)
-		c.logs[kv.GlobalGroup].setStalled(false, 4)
+		c.logs[clusterid.GlobalGroup].setStalled(false, 4)
 		c.expectWaiting(committed, time.Second)
 		c.setExportStalled(groupA, false)
 		c.expectCode(<-committed, "")
@@ -212,11 +215,11 @@ func TestX2CommitWaitsForAGroupThatItsGatewayTookForExcluded(t *testing.T) {
 
 func TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		writer := c.begin(4).put(newKey(kv.UnleasedGlobal, "sequence"), 1)
-		c.logs[kv.GlobalGroup].setStalled(true, 4)
+		writer := c.begin(4).put(newKey(kvkey.UnleasedGlobal, "sequence"), 1)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 4)
 		committed := startOperation(writer.tryCommit)
 		c.expectWaiting(committed, time.Second)
-		c.logs[kv.GlobalGroup].setStalled(false, 4)
+		c.logs[clusterid.GlobalGroup].setStalled(false, 4)
 		c.expectCode(<-committed, "")
 	})
 }
@@ -226,15 +229,15 @@ func TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway(t *testing.T) {
 		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, _ kv.ForwardOrigin, request []byte) ([]byte, bool) {
 			return request, false
 		})
-		c.logs[kv.GlobalGroup].setStalled(true, 4)
-		c.begin(1).put(newKey(kv.UnleasedGlobal, "sequence"), 1).commit()
+		c.logs[clusterid.GlobalGroup].setStalled(true, 4)
+		c.begin(1).put(newKey(kvkey.UnleasedGlobal, "sequence"), 1).commit()
 		forwarded := startOperation(func() error {
 			_, err := c.nodes[1].gateway.Forward(c.Context(), &kv.ForwardError{Key: keyInW}, kv.StatementOptions{},
 				func() []byte { return []byte("a reserved value") })
 			return err
 		})
 		c.expectWaiting(forwarded, time.Second)
-		c.logs[kv.GlobalGroup].setStalled(false, 4)
+		c.logs[clusterid.GlobalGroup].setStalled(false, 4)
 		c.expectCode(<-forwarded, "")
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // cancellingSchemaUser cancels the running statement as its schema read is replaced by several.
@@ -16,7 +18,7 @@ type cancellingSchemaUser struct{ cancel context.CancelFunc }
 
 func (u cancellingSchemaUser) ListUsedSchemaKeys() [][]byte {
 	u.cancel()
-	partition := kv.GetPartition(kv.SchemaVersionKey)
+	partition := kvkey.GetPartition(kvkey.SchemaVersionKey)
 	return [][]byte{newKey(partition, "table"), newKey(partition, "role"), newKey(partition, "type")}
 }
 
@@ -33,15 +35,15 @@ func TestS7FailedSnapshotMoveKeepsEarlierReads(t *testing.T) {
 		defer cancel()
 		writer := &client{cluster: c, session: c.nodes[2].gateway.NewSession()}
 		writer.Txn = writer.session.Begin(kv.TxnOptions{SchemaUser: cancellingSchemaUser{cancel}})
-		writer.get(kv.SchemaVersionKey)
+		writer.get(kvkey.SchemaVersionKey)
 		writer.get(earlierKey)
-		c.begin(1).put(kv.SchemaVersionKey, 2).commit()
+		c.begin(1).put(kvkey.SchemaVersionKey, 2).commit()
 		c.begin(1).put(lockedKey, 1).commit()
 
 		c.setRoundTrip(2, 1, time.Millisecond) // Otherwise a response can race with the cancellation.
 		writer.BeginStatement(kv.StatementOptions{})
 		options := kv.ReadOptions{Lock: kv.LockWait, Columns: valueColumn.Set()}
-		err := writer.Get(ctx, [][]byte{lockedKey}, options, make([]kv.Row, 1))
+		err := writer.Get(ctx, [][]byte{lockedKey}, options, make([]kvrow.Row, 1))
 		expectEqual(c, "error of the locking read", err, context.Canceled)
 
 		c.begin(1).put(earlierKey, 1).commit()

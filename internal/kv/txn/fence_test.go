@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 )
@@ -33,7 +33,7 @@ func TestS20CommitPlannedBeforeAFenceDoesNotUseTheOldLeader(t *testing.T) {
 func TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		_, buyer := c.startRemoteReservation("stock")
-		c.logs[kv.GlobalGroup].setStalled(true, 1)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 1)
 		c.setBlocked(1, 3, true)
 		buyer.commit()
 		retired := c.topology.Groups[groupA].Edit()

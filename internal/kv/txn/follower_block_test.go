@@ -6,6 +6,8 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var laterReadKey = newKey(partitionA, "later")
@@ -66,11 +68,11 @@ func TestS26BlockSeesOneSnapshotAfterAFollowerRead(t *testing.T) {
 	changeLater := func(writer *client) { writer.put(laterReadKey, 5) }
 	for name, observeLaterRow := range map[string]func(*client) (isSeen bool, err error){
 		"read": func(block *client) (bool, error) {
-			value, err := block.tryGet(laterReadKey, kv.ReadOptions{Columns: kv.AllColumns})
+			value, err := block.tryGet(laterReadKey, kv.ReadOptions{Columns: kvrow.AllColumns})
 			return value == 5, err
 		},
 		"locking read": func(block *client) (bool, error) {
-			value, err := block.tryGet(laterReadKey, kv.ReadOptions{Columns: kv.AllColumns, Lock: kv.LockWait})
+			value, err := block.tryGet(laterReadKey, kv.ReadOptions{Columns: kvrow.AllColumns, Lock: kv.LockWait})
 			return value == 5, err
 		},
 		"hold after another buyer": func(block *client) (bool, error) {
@@ -137,7 +139,7 @@ func TestS26CommitValidatesAFollowerReadFromItsLease(t *testing.T) {
 
 func TestS26KeptPageOfAFollowerIsValidatedFromItsLease(t *testing.T) {
 	runFollowerCluster(t, func(c *testCluster) {
-		span, unleasedKey := kv.Span{Start: newKey(partitionA, "lb"), End: newKey(partitionA, "m")}, newKey(partitionB, "later")
+		span, unleasedKey := kvkey.Span{Start: newKey(partitionA, "lb"), End: newKey(partitionA, "m")}, newKey(partitionB, "later")
 		block := c.beginAboveUnknownCommit(func(writer *client) { writer.put(newKey(partitionA, "lost"), 2).put(unleasedKey, 5) })
 		trainPredictor(&block.options.Profile.RepeatedScan)
 		attemptCount, scans := 0, make([]kv.Scan, 1)
@@ -149,7 +151,7 @@ func TestS26KeptPageOfAFollowerIsValidatedFromItsLease(t *testing.T) {
 			if err := block.Scan(c.Context(), scans, kv.ReadOptions{}); err != nil {
 				return err
 			}
-			return block.Get(c.Context(), [][]byte{unleasedKey}, kv.ReadOptions{}, make([]kv.Row, 1))
+			return block.Get(c.Context(), [][]byte{unleasedKey}, kv.ReadOptions{}, make([]kvrow.Row, 1))
 		}), "")
 		expectEqual(c, "attempt count", attemptCount, 2)
 		expectEqual(c, "row count after the restart", len(scans[0].Pairs), 2)

@@ -4,15 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // Node 3 follows groups A and B. It is zoneRoundTrip from their leaders, so the duration of a read shows who served it.
 const (
-	follower      kv.NodeID = 3
-	zoneRoundTrip           = 2 * time.Millisecond
+	follower      clusterid.NodeID = 3
+	zoneRoundTrip                  = 2 * time.Millisecond
 )
 
 var leasedKey = newKey(partitionA, "leased")
@@ -68,7 +70,7 @@ func TestS26FollowerRefusesARowOfAnUnappliedEntry(t *testing.T) {
 
 		c.begin(1).put(newKey(partitionA, "new"), 3).commit()
 		c.logs[groupA].grantLease()
-		span := kv.Span{Start: newKey(partitionA, "m"), End: newKey(partitionA, "o")}
+		span := kvkey.Span{Start: newKey(partitionA, "m"), End: newKey(partitionA, "o")}
 		expectEqual(c, "scanned rows", len(c.beginQuery(follower).scan(kv.Scan{Span: span})), 1)
 	})
 }
@@ -76,7 +78,7 @@ func TestS26FollowerRefusesARowOfAnUnappliedEntry(t *testing.T) {
 func TestS26FollowerRefusesAllRowsAfterAnotherUnappliedCommand(t *testing.T) {
 	runFollowerCluster(t, func(c *testCluster) {
 		c.logs[groupA].setStalled(true, follower)
-		request := &protocol.ClearRequest{Group: groupA, Prefix: leasedKey[:kv.IndexPrefixLength]}
+		request := &protocol.ClearRequest{Group: groupA, Prefix: leasedKey[:kvkey.IndexPrefixLength]}
 		_, err := c.nodes[1].host.Router.CallLeader(c.Context(), request)
 		c.expectCode(err, "")
 		c.logs[groupA].grantLease()
@@ -151,7 +153,7 @@ func TestS26QuerySeesNoChangeAboveTheLease(t *testing.T) {
 // A transaction that writes after it has read a global row follows that row's writer, so it waits as long.
 func TestS25CommitWaitIncludesTheReadLag(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		price, clock := newKey(kv.LeasedGlobal, "price"), c.nodes[1].clock
+		price, clock := newKey(kvkey.LeasedGlobal, "price"), c.nodes[1].clock
 		writer := c.begin(3).put(price, 2)
 		acknowledgedAt := startOperation(func() hlc.Timestamp {
 			writer.commit()

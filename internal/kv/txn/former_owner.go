@@ -3,9 +3,10 @@ package txn
 import (
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/topology"
 )
 
@@ -28,7 +29,7 @@ func (f *formerOwners) findDirectory(request *protocol.ReadRequest) *topology.To
 }
 
 // routeSpan is router.Router.RouteSpan for a read of batch.
-func (t *transaction) routeSpan(batch *readBatch, span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
+func (t *transaction) routeSpan(batch *readBatch, span kvkey.Span, reverse bool) (group clusterid.GroupID, boundary []byte) {
 	return t.gateway.router.RouteSpanIn(t.routing.formerOwners.findDirectory(&batch.template), span, reverse)
 }
 

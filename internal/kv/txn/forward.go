@@ -5,11 +5,14 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 	"regionsql/internal/kv/txn/commit"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
@@ -37,7 +40,7 @@ func (g *Gateway) runForwarded(caller transport.Request) {
 		if reply, isFenced := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); isFenced {
 			response = protocol.Response{Status: protocol.NotReady}
 		} else {
-			response = protocol.Response{Rows: []kv.Row{reply}}
+			response = protocol.Response{Rows: []kvrow.Row{reply}}
 		}
 		if g.ctx.Err() != nil {
 			response.Status = protocol.Unknown // The shutdown may have interrupted a commit, whose receipt is more precise.
@@ -85,7 +88,7 @@ func (g *Gateway) Forward(
 	ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte,
 ) ([]byte, error) {
 	c := &forwardCall{gateway: g, key: target.Key, encodeStatement: encodeRequest}
-	c.Home, c.Builder, c.IsForwarded = kv.GetPartition(target.Key).Home, c, true
+	c.Home, c.Builder, c.IsForwarded = kvkey.GetPartition(target.Key).Home, c, true
 	options.LockTimeout = 0 // The receiver enforces it.
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
@@ -106,7 +109,7 @@ func (g *Gateway) Forward(
 }
 
 // RouteSpan implements kv.Store.
-func (g *Gateway) RouteSpan(span kv.Span) (kv.GroupID, []byte) {
+func (g *Gateway) RouteSpan(span kvkey.Span) (clusterid.GroupID, []byte) {
 	return g.router.RouteSpan(span, false)
 }
 

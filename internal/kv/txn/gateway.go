@@ -18,17 +18,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
 )
 
 // Config is what a Gateway needs from its node.
 type Config struct {
 	Host             *host.Host
-	EnsurePartitions func(context.Context, []kv.Partition) error
-	PlaceEmptySpan   func(context.Context, kv.Span)
+	EnsurePartitions func(context.Context, []kvkey.Partition) error
+	PlaceEmptySpan   func(context.Context, kvkey.Span)
 	// MemoryBudgetBytes is the size at which a transaction becomes a bulk transaction. Zero is 4 MiB.
 	MemoryBudgetBytes int
 	// HasDiskSpace, unless nil, reports whether a bulk transaction's temporary file may grow. isGrowth is false
@@ -40,8 +42,8 @@ type Config struct {
 type Gateway struct {
 	host              *host.Host
 	router            *router.Router
-	ensurePartitions  func(context.Context, []kv.Partition) error
-	placeEmptySpan    func(context.Context, kv.Span)
+	ensurePartitions  func(context.Context, []kvkey.Partition) error
+	placeEmptySpan    func(context.Context, kvkey.Span)
 	memoryBudgetBytes int
 	registry          registry
 	batchLimiter      batchLimiter
@@ -49,7 +51,7 @@ type Gateway struct {
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
 	hasDiskSpace      func(isGrowth bool) bool
 	// fullDisks is nil unless a node's disk is full.
-	fullDisks atomic.Pointer[[]kv.NodeID]
+	fullDisks atomic.Pointer[[]clusterid.NodeID]
 	// hasSeenCurrentLog is set once the global log has reached the clock.
 	hasSeenCurrentLog atomic.Bool
 	// lastGlobalWrite is protocol.ForwardRequest.LastGlobalWrite.
@@ -85,30 +87,30 @@ func (g *Gateway) Close() {
 func (g *Gateway) InitialRegions() []string { return g.host.GetTopology().GetInitialRegions() }
 
 // GetRegionName implements kv.Store.
-func (g *Gateway) GetRegionName(region kv.RegionID) string {
+func (g *Gateway) GetRegionName(region clusterid.RegionID) string {
 	return g.host.GetTopology().GetRegionName(region)
 }
 
 // LocalRegion implements kv.Store.
-func (g *Gateway) LocalRegion() kv.RegionID { return g.host.Region }
+func (g *Gateway) LocalRegion() clusterid.RegionID { return g.host.Region }
 
 // PlaceEmptySpan implements kv.Store.
-func (g *Gateway) PlaceEmptySpan(ctx context.Context, span kv.Span) { g.placeEmptySpan(ctx, span) }
+func (g *Gateway) PlaceEmptySpan(ctx context.Context, span kvkey.Span) { g.placeEmptySpan(ctx, span) }
 
 // EnsurePartitions implements kv.Store.
-func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kv.Partition) error {
+func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kvkey.Partition) error {
 	return g.ensurePartitions(ctx, partitions)
 }
 
 // ClearIndex implements kv.Store.
 func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
-	partition := kv.GetPartition(prefix)
+	partition := kvkey.GetPartition(prefix)
 	ctx, cancel := context.WithTimeoutCause(ctx, router.DefaultUnavailableTimeout,
 		g.router.NewUnavailableError(partition.Home))
 	defer cancel()
 	var clears errgroup.Group
 	for _, group := range g.host.GetTopology().ListGroups() {
-		if group.Partition == partition || group.ID == kv.GlobalGroup && partition.Home == kv.GlobalHome {
+		if group.Partition == partition || group.ID == clusterid.GlobalGroup && partition.Home == clusterid.GlobalHome {
 			request := &protocol.ClearRequest{Group: group.ID, Prefix: bytes.Clone(prefix)}
 			clears.Go(func() error {
 				_, err := g.router.CallLeader(ctx, request)

@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // minInlineRunWrites is the size from which a run is cheaper than its writes.
 const minInlineRunWrites = 64
 
 // routeRun returns the group of key, and the end of its keys in the same index.
-func (t *transaction) routeRun(key []byte) (group kv.GroupID, end []byte) {
-	rest := kv.Span{Start: key, End: kv.PrefixSpan(key[:kv.IndexPrefixLength]).End}
+func (t *transaction) routeRun(key []byte) (group clusterid.GroupID, end []byte) {
+	rest := kvkey.Span{Start: key, End: kvkey.PrefixSpan(key[:kvkey.IndexPrefixLength]).End}
 	if group, end = t.gateway.router.RouteSpan(rest, false); end == nil {
 		end = rest.End
 	}
@@ -29,7 +30,7 @@ func (t *transaction) buildInlineRuns() (writes []protocol.Write) {
 		for count < len(rest) && rest[count].Kind == protocol.Replace && bytes.Compare(rest[count].Key, end) < 0 {
 			count++
 		}
-		if count < minInlineRunWrites || group == kv.GlobalGroup {
+		if count < minInlineRunWrites || group == clusterid.GlobalGroup {
 			for _, written := range rest[:max(count, 1)] {
 				writes = append(writes, written.Write)
 			}

@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"regionsql/internal/base/arena"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // joinedRead is a read that a replica has made right after a scan with a kv.IndexJoin. Its response stands in
@@ -21,8 +22,8 @@ type joinedRead struct {
 // readParameters are the fields, besides the keys, on which a successful read without locks depends.
 type readParameters struct {
 	txn                             protocol.TxnID
-	group                           kv.GroupID
-	columns                         kv.ColumnSet
+	group                           clusterid.GroupID
+	columns                         kvrow.ColumnSet
 	timestamp, uncertaintyLimit     hlc.Timestamp
 	maySkipPrepares, allowsFollower bool
 	rowMemory                       *arena.Arena[byte]
@@ -43,7 +44,7 @@ func (j *joinedRead) replace(batch *readBatch) {
 	}
 	scan := batch.calls[0]
 	j.parameters = getReadParameters(&scan.read)
-	j.parameters.columns, j.parameters.timestamp = scan.read.Join.Columns|kv.Existence, scan.Response.Timestamp
+	j.parameters.columns, j.parameters.timestamp = scan.read.Join.Columns|kvrow.Existence, scan.Response.Timestamp
 	j.joined, scan.Response.Joined = scan.Response.Joined, j.joined
 }
 

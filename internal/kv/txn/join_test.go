@@ -7,6 +7,8 @@ import (
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var indexEntryKey = newKey(partitionA, "entry")
@@ -18,13 +20,13 @@ func useRecipeAsKey(buffer, recipe []byte, _ kv.Pair) ([]byte, error) {
 // scanAndJoin scans indexEntryKey, and announces a read of joinedKey.
 func (c *client) scanAndJoin(joinedKey []byte, memory *arena.Arena[byte]) error {
 	options := kv.ReadOptions{Join: &kv.IndexJoin{KeyRecipe: joinedKey, Columns: valueColumn.Set()}, Memory: memory}
-	return c.Scan(c.cluster.Context(), []kv.Scan{{Span: kv.PrefixSpan(indexEntryKey)}}, options)
+	return c.Scan(c.cluster.Context(), []kv.Scan{{Span: kvkey.PrefixSpan(indexEntryKey)}}, options)
 }
 
 // queryAfterJoin reads keys in turn in one statement, after a scan that announces the first.
 func (c *client) queryAfterJoin(pause time.Duration, keys ...[]byte) string {
 	c.cluster.Helper()
-	rows := make([]kv.Row, len(keys))
+	rows := make([]kvrow.Row, len(keys))
 	options := kv.ReadOptions{Columns: valueColumn.Set(), Memory: new(arena.Arena[byte])}
 	c.cluster.expectCode(c.runStatement(func() error {
 		err := c.scanAndJoin(keys[0], options.Memory)

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/transport"
 )
 
-func newLargeRow(value int64, byteCount int) kv.Row {
+func newLargeRow(value int64, byteCount int) kvrow.Row {
 	return newRow(value).AppendBytes(otherColumn, make([]byte, byteCount))
 }
 
@@ -22,7 +23,7 @@ func TestLargeReadDoesNotBreakTheConnection(t *testing.T) {
 			key, row := newKey(partitionA, "row"), newLargeRow(1, rowBytes)
 			c.logs[groupA].setStalled(true, 2)
 			writer := c.begin(1)
-			c.expectCode(writer.Put(key, row, kv.AllColumns), "")
+			c.expectCode(writer.Put(key, row, kvrow.AllColumns), "")
 			writer.commit()
 
 			c.nodes[1].gateway.SetForwardHandler(func(context.Context, kv.ForwardOrigin, []byte) ([]byte, bool) {
@@ -34,10 +35,10 @@ func TestLargeReadDoesNotBreakTheConnection(t *testing.T) {
 				return err
 			})
 			time.Sleep(time.Millisecond)
-			rows, reader := make([]kv.Row, rowCount), c.begin(2)
+			rows, reader := make([]kvrow.Row, rowCount), c.begin(2)
 			defer reader.Rollback()
-			c.expectCode(reader.Get(c.Context(), slices.Repeat([][]byte{key}, rowCount), kv.ReadOptions{Columns: kv.AllColumns}, rows), "")
-			expectEqual(c, "index of the first wrong row", slices.IndexFunc(rows, func(actual kv.Row) bool { return !bytes.Equal(actual, row) }), -1)
+			c.expectCode(reader.Get(c.Context(), slices.Repeat([][]byte{key}, rowCount), kv.ReadOptions{Columns: kvrow.AllColumns}, rows), "")
+			expectEqual(c, "index of the first wrong row", slices.IndexFunc(rows, func(actual kvrow.Row) bool { return !bytes.Equal(actual, row) }), -1)
 			c.expectCode(<-forwarded, "")
 		})
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -25,7 +25,7 @@ func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *tes
 				c.logs[groupA].setHoldsCommits(true)
 				committed := startOperation(writer.tryCommit)
 				time.Sleep(time.Second)
-				c.logs[kv.GlobalGroup].setStalled(test.isStalled, 3)
+				c.logs[clusterid.GlobalGroup].setStalled(test.isStalled, 3)
 				time.Sleep(9 * time.Second)
 				if test.isStalled {
 					c.logs[groupA].setHoldsCommits(false)
@@ -35,7 +35,7 @@ func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *tes
 					c.topologyAfterPlanning.Store(c.topology.Merge(&topology.GroupFence{Group: groupB, Version: 1}))
 				}
 				c.logs[groupA].setHoldsCommits(false)
-				c.logs[kv.GlobalGroup].setStalled(false, 3)
+				c.logs[clusterid.GlobalGroup].setStalled(false, 3)
 				if err := <-committed; test.isFenced {
 					c.expectCode(err, "40003")
 				} else if err != nil {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Statements learn to lock. A transaction that fails because a read changed blames the statement of that
@@ -27,7 +30,7 @@ type learnedLock struct {
 	key       []byte
 	lock      kv.ReadLock
 	// columns are those that the statement asked for. An exclusive lock widens the read itself to all.
-	columns kv.ColumnSet
+	columns kvrow.ColumnSet
 	wait    waitOutcome
 }
 
@@ -52,12 +55,12 @@ func (t *transaction) findLearnedLock(key []byte) kv.ReadLock {
 	if profile == nil || t.options.ReadOnly || t.snapshot.isFixed() {
 		return kv.NoReadLock
 	}
-	return profile.GetReadLock(kv.GetIndexID(key), t.retry.isRetry(), t.gateway.host.Clock.Latest())
+	return profile.GetReadLock(kvkey.GetIndexID(key), t.retry.isRetry(), t.gateway.host.Clock.Latest())
 }
 
 // shouldAddUpdateLock reports whether the current statement has learned to take an update lock with hold.
 func (t *transaction) shouldAddUpdateLock(hold *escrowCall) bool {
-	profile, index, isRetry := t.statement.Profile, kv.GetIndexID(hold.write.Key), t.retry.isRetry()
+	profile, index, isRetry := t.statement.Profile, kvkey.GetIndexID(hold.write.Key), t.retry.isRetry()
 	return profile != nil && profile.TakesLock(index, kv.HoldUpdateLock, isRetry, t.gateway.host.Clock.Latest())
 }
 
@@ -77,7 +80,7 @@ func (t *transaction) recordLearnedLock(learned learnedLock) {
 func (t *transaction) findRecordedLock(key []byte) *learnedLock {
 	for i := range t.locks.learned {
 		learned := &t.locks.learned[i]
-		if learned.statement == len(t.reads.statements)-1 && kv.GetIndexID(learned.key) == kv.GetIndexID(key) {
+		if learned.statement == len(t.reads.statements)-1 && kvkey.GetIndexID(learned.key) == kvkey.GetIndexID(key) {
 			return learned
 		}
 	}
@@ -114,12 +117,12 @@ func (t *transaction) recordWaitOutcome(key []byte, grant *protocol.Response) {
 // evaluateLearnedLocks tells the profiles, when the transaction ends, whether their locks were worth their cost.
 func (t *transaction) evaluateLearnedLocks() {
 	for _, learned := range t.locks.learned {
-		profile, index := t.reads.statements[learned.statement].profile, kv.GetIndexID(learned.key)
+		profile, index := t.reads.statements[learned.statement].profile, kvkey.GetIndexID(learned.key)
 		if profile == nil {
 			continue // The statement failed without a read.
 		}
 		needed, now := t.findLockInHindsight(&learned), t.gateway.host.Clock.Latest()
-		isCostly := learned.wait != noWait || kv.GetPartition(learned.key).Home != t.gateway.host.Region
+		isCostly := learned.wait != noWait || kvkey.GetPartition(learned.key).Home != t.gateway.host.Region
 		switch {
 		case needed > learned.lock, needed == learned.lock && learned.wait == waitForChange:
 			profile.RecordNeededLock(index, needed, now)
@@ -134,7 +137,7 @@ func (t *transaction) evaluateLearnedLocks() {
 func (t *transaction) findLockInHindsight(learned *learnedLock) kv.ReadLock {
 	switch {
 	case learned.lock != kv.HoldUpdateLock:
-		return t.findNeededLock(learned.statement, kv.GetIndexID(learned.key), learned.columns)
+		return t.findNeededLock(learned.statement, kvkey.GetIndexID(learned.key), learned.columns)
 	case t.reads.isReadAfter(learned.statement, learned.key, learned.columns):
 		return kv.HoldUpdateLock
 	}
@@ -147,7 +150,7 @@ func (t *transaction) learnFromConflict() {
 	if contested == nil {
 		return
 	}
-	index, now := kv.GetIndexID(contested.Span.Start), t.gateway.host.Clock.Latest()
+	index, now := kvkey.GetIndexID(contested.Span.Start), t.gateway.host.Clock.Latest()
 	isBlamedRead := func(read protocol.Read) bool {
 		return read.Columns == contested.Columns && read.Span.Overlaps(contested.Span)
 	}
@@ -162,7 +165,7 @@ func (t *transaction) learnFromConflict() {
 			needed = t.findNeededLock(statement, index, contested.Columns&taken.columns)
 		}
 		// A shared lock on a global row would turn every local transaction with that statement into a global one.
-		isTooSlow := needed == kv.SharedReadLock && kv.GetPartition(contested.Span.Start).Home == kv.GlobalHome
+		isTooSlow := needed == kv.SharedReadLock && kvkey.GetPartition(contested.Span.Start).Home == clusterid.GlobalHome
 		if extent.profile != nil && needed > taken.lock && !isTooSlow && !index.IsInternal() {
 			extent.profile.RecordConflict(index, needed, now)
 		}
@@ -170,21 +173,21 @@ func (t *transaction) learnFromConflict() {
 }
 
 // getTakenLock returns the learned lock of statement in index, or else kv.NoReadLock for all columns.
-func (t *transaction) getTakenLock(statement int, index kv.IndexID) learnedLock {
+func (t *transaction) getTakenLock(statement int, index kvkey.IndexID) learnedLock {
 	for _, learned := range t.locks.learned {
-		if learned.statement == statement && kv.GetIndexID(learned.key) == index {
+		if learned.statement == statement && kvkey.GetIndexID(learned.key) == index {
 			return learned
 		}
 	}
-	return learnedLock{columns: kv.AllColumns}
+	return learnedLock{columns: kvrow.AllColumns}
 }
 
 // findNeededLock returns the lock that protects the columns that statement read in index, given all that followed.
 // A change of other columns is compatible with shared locks, so it needs no exclusive one.
-func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv.ColumnSet) kv.ReadLock {
+func (t *transaction) findNeededLock(statement int, index kvkey.IndexID, columns kvrow.ColumnSet) kv.ReadLock {
 	needed := kv.NoReadLock
 	writtenKey := t.statement.lastWrittenKey
-	hasFailedWrite := t.failure != nil && writtenKey != nil && kv.GetIndexID(writtenKey) == index
+	hasFailedWrite := t.failure != nil && writtenKey != nil && kvkey.GetIndexID(writtenKey) == index
 	holdsOtherColumns := t.statement.isLastWriteEscrow && t.statement.lastHoldColumns&columns == 0
 	switch {
 	case t.isBulk():
@@ -195,7 +198,7 @@ func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv
 		needed = kv.SharedReadLock
 	}
 	for _, read := range t.reads.getReadsOf(statement) {
-		if kv.GetIndexID(read.Span.Start) == index {
+		if kvkey.GetIndexID(read.Span.Start) == index {
 			needed = max(needed, t.findLockForWrites(read.Span, columns))
 		}
 	}
@@ -203,11 +206,11 @@ func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv
 }
 
 // conflictsWithSharedLock reports whether w, which may be nil, waits for a shared lock on columns.
-func (w *bufferedWrite) conflictsWithSharedLock(columns kv.ColumnSet) bool {
+func (w *bufferedWrite) conflictsWithSharedLock(columns kvrow.ColumnSet) bool {
 	return w != nil && w.Changed&columns != 0
 }
 
-func (t *transaction) findLockForWrites(span kv.Span, columns kv.ColumnSet) kv.ReadLock {
+func (t *transaction) findLockForWrites(span kvkey.Span, columns kvrow.ColumnSet) kv.ReadLock {
 	needed := kv.NoReadLock
 	if span.IsPoint() {
 		if t.writes.find(span.Start, t.writes.getPosition()).conflictsWithSharedLock(columns) {
@@ -216,7 +219,7 @@ func (t *transaction) findLockForWrites(span kv.Span, columns kv.ColumnSet) kv.R
 		return needed
 	}
 	for written := range t.writes.listInSpan(span, false, t.writes.getPosition()) {
-		if written.Changed&kv.Existence != 0 {
+		if written.Changed&kvrow.Existence != 0 {
 			return kv.SpanUpdateLock
 		}
 		if written.conflictsWithSharedLock(columns) {

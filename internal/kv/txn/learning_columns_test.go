@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // readExistenceAs reads no column of key, in a statement with profile.
 func (c *client) readExistenceAs(profile *kv.StatementProfile, key []byte) {
 	c.cluster.Helper()
 	c.options.Profile = profile
-	_, err := c.tryGet(key, kv.ReadOptions{Columns: kv.Existence})
+	_, err := c.tryGet(key, kv.ReadOptions{Columns: kvrow.Existence})
 	c.cluster.expectCode(err, "")
 	c.options.Profile = nil
 }
@@ -44,7 +46,7 @@ func TestHoldOnOtherColumnsCausesNoExclusiveLearnedLock(t *testing.T) {
 func (c *testCluster) newLockingProfile(key []byte, lock kv.ReadLock) *kv.StatementProfile {
 	profile := new(kv.StatementProfile)
 	for range 2 {
-		profile.RecordConflict(kv.GetIndexID(key), lock, c.nodes[2].host.Clock.Now())
+		profile.RecordConflict(kvkey.GetIndexID(key), lock, c.nodes[2].host.Clock.Now())
 	}
 	return profile
 }
@@ -52,14 +54,14 @@ func (c *testCluster) newLockingProfile(key []byte, lock kv.ReadLock) *kv.Statem
 // findLockAfterContention runs eight overlapping transactions, which read listKeys in a locking statement and
 // then call write with the first. It returns the lock that the statement takes afterwards.
 func (c *testCluster) findLockAfterContention(
-	listKeys func(index int) [][]byte, columns kv.ColumnSet, write func(writer *client, key []byte),
+	listKeys func(index int) [][]byte, columns kvrow.ColumnSet, write func(writer *client, key []byte),
 ) kv.ReadLock {
 	profile := c.newLockingProfile(listKeys(0)[0], kv.RowUpdateLock)
 	for index := range 8 {
 		go func() {
 			writer, read := c.begin(2), listKeys(index)
 			writer.BeginStatement(kv.StatementOptions{Profile: profile})
-			c.expectCode(writer.Get(c.Context(), read, kv.ReadOptions{Columns: columns}, make([]kv.Row, len(read))), "")
+			c.expectCode(writer.Get(c.Context(), read, kv.ReadOptions{Columns: columns}, make([]kvrow.Row, len(read))), "")
 			write(writer, read[0])
 			time.Sleep(time.Millisecond)
 			writer.commit()
@@ -74,11 +76,11 @@ func TestChangesOfOtherColumnsEndAnExclusiveLearnedLock(t *testing.T) {
 		key := newKey(partitionA, "row")
 		c.begin(1).put(key, 100).commit()
 		listKeys := func(int) [][]byte { return [][]byte{key} }
-		afterHolds := c.findLockAfterContention(listKeys, kv.Existence, func(writer *client, key []byte) {
+		afterHolds := c.findLockAfterContention(listKeys, kvrow.Existence, func(writer *client, key []byte) {
 			writer.reserve(key, 1)
 		})
 		expectEqual(c, "learned lock after holds", afterHolds, kv.NoReadLock)
-		afterUpdates := c.findLockAfterContention(listKeys, kv.Existence, func(writer *client, key []byte) {
+		afterUpdates := c.findLockAfterContention(listKeys, kvrow.Existence, func(writer *client, key []byte) {
 			writer.update(key, writer.lock(key)-1)
 		})
 		expectEqual(c, "learned lock after exclusive updates", afterUpdates, kv.NoReadLock)
@@ -92,7 +94,7 @@ func TestWaitsForUnchangedRowsEndALearnedLock(t *testing.T) {
 		listKeys := func(index int) [][]byte {
 			return [][]byte{newKey(partitionA, fmt.Sprint("account", index)), newKey(partitionA, "settings")}
 		}
-		learned := c.findLockAfterContention(listKeys, kv.AllColumns, func(writer *client, key []byte) {
+		learned := c.findLockAfterContention(listKeys, kvrow.AllColumns, func(writer *client, key []byte) {
 			writer.put(key, 1)
 		})
 		expectEqual(c, "learned lock", learned, kv.NoReadLock)

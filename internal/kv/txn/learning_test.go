@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // getAs reads key in a statement with profile.
@@ -39,7 +40,7 @@ func TestStatementLearnsToLockOnAllConnections(t *testing.T) {
 		c.loseUpdate(c.begin(2), profile, key)
 		expectEqual(c, "locked after two conflicts", c.isLockedByRead(c.begin(2), profile, key), true)
 
-		otherIndexKey := kv.AppendIndexPrefix(nil, partitionA, kv.FirstUserKeyspace, 2)
+		otherIndexKey := kvkey.AppendIndexPrefix(nil, partitionA, kvkey.FirstUserKeyspace, 2)
 		expectEqual(c, "locked in another index", c.isLockedByRead(c.begin(2), profile, otherIndexKey), false)
 		expectEqual(c, "locked by another statement",
 			c.isLockedByRead(c.begin(2), new(kv.StatementProfile), key), false)
@@ -60,9 +61,9 @@ func TestStatementLearnsToLockOnAllConnections(t *testing.T) {
 		}
 		contentionEnd := c.nodes[2].host.Clock.Now().Add(-16 * time.Second)
 		expectEqual(c, "lock 599 s after the contention",
-			profile.GetReadLock(kv.GetIndexID(key), false, contentionEnd.Add(599*time.Second)), kv.RowUpdateLock)
+			profile.GetReadLock(kvkey.GetIndexID(key), false, contentionEnd.Add(599*time.Second)), kv.RowUpdateLock)
 		expectEqual(c, "lock 601 s after the contention",
-			profile.GetReadLock(kv.GetIndexID(key), false, contentionEnd.Add(601*time.Second)), kv.NoReadLock)
+			profile.GetReadLock(kvkey.GetIndexID(key), false, contentionEnd.Add(601*time.Second)), kv.NoReadLock)
 	})
 }
 
@@ -112,7 +113,7 @@ func TestUnrelatedTransactionIsNoRetry(t *testing.T) {
 func TestRetryKeepsItsAge(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		// The leader finds the first cycle, and the region's detector the second.
-		for _, partition := range []kv.Partition{partitionA, partitionB} {
+		for _, partition := range []kvkey.Partition{partitionA, partitionB} {
 			first, second := newKey(partitionA, "first"), newKey(partition, "second")
 			retried := c.begin(2)
 			c.loseUpdate(retried, nil, first)

@@ -5,6 +5,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // lockSet is what a transaction knows about its locks. The leaders have the locks themselves, and may drop them (S7).
@@ -46,7 +48,7 @@ type lockSet struct {
 // lockedRow is the row that the transaction last read with an exclusive lock.
 type lockedRow struct {
 	key       []byte
-	row       kv.Row
+	row       kvrow.Row
 	grantedAt hlc.Timestamp
 }
 
@@ -62,7 +64,7 @@ type statementLocks struct {
 func (l *lockSet) requireVerification() {
 	if !l.areRequired && l.lastRow.key != nil {
 		// A locking read may reuse that lock without a request.
-		l.addRequiredLock(kv.Span{Start: l.lastRow.key}, l.lastRow.grantedAt)
+		l.addRequiredLock(kvkey.Span{Start: l.lastRow.key}, l.lastRow.grantedAt)
 	}
 	l.areRequired = true
 }
@@ -71,7 +73,7 @@ func (l *lockSet) requireVerification() {
 // stop the writers of a hot row that the transaction has locked.
 func (l *lockSet) waitsForHolds() bool { return l.requirement >= kv.LocksAfterHolds && !l.hasHotRow }
 
-func (l *lockSet) addRequiredLock(span kv.Span, grantedAt hlc.Timestamp) {
+func (l *lockSet) addRequiredLock(span kvkey.Span, grantedAt hlc.Timestamp) {
 	locked := protocol.Read{Span: span, Timestamp: grantedAt, Locked: true}
 	l.required = append(l.required, locked)
 	// A bulk transaction can neither spill nor condense these, so only the node's memory limit bounds them.

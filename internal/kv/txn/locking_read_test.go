@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 func TestCommitWithoutWritesVerifiesRequiredLocks(t *testing.T) {
@@ -17,7 +19,7 @@ func TestCommitWithoutWritesVerifiesRequiredLocks(t *testing.T) {
 		"skip locked": func(worker *client, key []byte) error { return worker.tryLockIndex(key, kv.LockSkipLocked) },
 	}
 	for name, lockRow := range lockers {
-		for group, partition := range map[kv.GroupID]kv.Partition{groupA: partitionA, kv.GlobalGroup: kv.UnleasedGlobal} {
+		for group, partition := range map[clusterid.GroupID]kvkey.Partition{groupA: partitionA, clusterid.GlobalGroup: kvkey.UnleasedGlobal} {
 			t.Run(name, func(t *testing.T) {
 				runCluster(t, nil, func(c *testCluster) {
 					job := newKey(partition, "job")
@@ -44,7 +46,7 @@ func TestCommitWithoutWritesVerifiesRequiredLocks(t *testing.T) {
 // tryLockIndex locks the first page of the index of key.
 func (c *client) tryLockIndex(key []byte, policy kv.LockPolicy) error {
 	return c.runStatement(func() error {
-		scans := []kv.Scan{{Span: kv.PrefixSpan(key[:kv.IndexPrefixLength])}}
+		scans := []kv.Scan{{Span: kvkey.PrefixSpan(key[:kvkey.IndexPrefixLength])}}
 		return c.Scan(c.cluster.Context(), scans, kv.ReadOptions{Lock: policy})
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 func TestRequiredLocksObeyTheMemoryLimit(t *testing.T) {
@@ -32,10 +33,10 @@ func TestBufferedWritesObeyTheMemoryLimit(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		writer := c.begin(3)
 		defer writer.Rollback()
-		row := kv.NewRow(nil).AppendBytes(1, make([]byte, 4000))
+		row := kvrow.NewRow(nil).AppendBytes(1, make([]byte, 4000))
 		writeRows := func(count int) (err error) {
 			for number := 0; number < count && err == nil; number++ {
-				err = writer.Put(newNumberedKey(partitionA, number), row, kv.AllColumns)
+				err = writer.Put(newNumberedKey(partitionA, number), row, kvrow.AllColumns)
 			}
 			return err
 		}

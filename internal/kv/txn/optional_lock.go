@@ -6,8 +6,11 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // An optional lock is one that the statement did not ask for: it has learned it (learning.go), or belongs to a
@@ -28,10 +31,10 @@ func (t *transaction) addReadLocks(c *readCall) {
 		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
 	}
 	conflictCount := t.retry.history.globalConflictCount
-	if kv.GetIndexID(read.GetFirstKey()).IsInternal() {
+	if kvkey.GetIndexID(read.GetFirstKey()).IsInternal() {
 		conflictCount = t.retry.history.schemaConflictCount // A lock on the schema blocks all schema changes.
 	}
-	locksHome := c.Home != kv.GlobalHome || conflictCount >= globalConflictsBeforeLocking
+	locksHome := c.Home != clusterid.GlobalHome || conflictCount >= globalConflictsBeforeLocking
 	read.LockShared = lock == kv.SharedReadLock || (t.retry.locksReads && locksHome)
 	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
 	if lock < kv.RowUpdateLock {
@@ -39,13 +42,13 @@ func (t *transaction) addReadLocks(c *readCall) {
 	}
 	read.LockRows = kv.LockWait
 	if len(read.Keys) > 0 {
-		read.Columns = kv.AllColumns
+		read.Columns = kvrow.AllColumns
 	} else {
 		read.LockSpans = lock == kv.SpanUpdateLock
 	}
 }
 
-func (t *transaction) mayLockOptionally(home kv.RegionID) bool {
+func (t *transaction) mayLockOptionally(home clusterid.RegionID) bool {
 	if t.locks.hasReleased || t.isRefused() {
 		return false
 	}

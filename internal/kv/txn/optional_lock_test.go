@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 )
 
 // beginWithProfile returns an interactive transaction, all of whose statements have profile.
-func (c *testCluster) beginWithProfile(node kv.NodeID, profile *kv.StatementProfile) *client {
+func (c *testCluster) beginWithProfile(node clusterid.NodeID, profile *kv.StatementProfile) *client {
 	started := c.beginInteractive(node)
 	started.options.Profile = profile
 	return started
@@ -74,7 +75,7 @@ func TestLearnedUpdateLockAdmitsPlainHolds(t *testing.T) {
 	runWithLearnedLock(t, func(c *testCluster, stock, _ []byte, _ *kv.StatementProfile) {
 		profile := c.newLockingProfile(stock, kv.HoldUpdateLock)
 		c.exceedBudget(stock)
-		for _, node := range []kv.NodeID{2, 4} {
+		for _, node := range []clusterid.NodeID{2, 4} {
 			buyer := c.beginWithProfile(node, profile)
 			buyer.reserve(stock, 1)
 			wait := measureDuration(func() {

@@ -3,6 +3,7 @@ package txn_test
 import (
 	"testing"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 )
 
@@ -17,7 +18,7 @@ func TestOwnHoldsDoNotCloseARow(t *testing.T) {
 		{[]int32{0, 0, 0, 0, 1}, "53400"},
 	} {
 		runCluster(t, nil, func(c *testCluster) {
-			begin := func(node kv.NodeID, processID int32) *client {
+			begin := func(node clusterid.NodeID, processID int32) *client {
 				started := &client{cluster: c, session: c.nodes[node].gateway.NewSession()}
 				started.Txn = started.session.Begin(kv.TxnOptions{IsInteractive: true, ProcessID: processID})
 				return started

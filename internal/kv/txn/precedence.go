@@ -1,9 +1,11 @@
 package txn
 
 import (
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // A local transaction's locks may precede the escrow holds of global transactions (S16). That is
@@ -15,7 +17,7 @@ const maxPrecedingKeys = 16
 
 // recordLockHome notes that the transaction is about to lock a row homed in home. The first such
 // row outside this region makes it a global transaction.
-func (t *transaction) recordLockHome(home kv.RegionID) error {
+func (t *transaction) recordLockHome(home clusterid.RegionID) error {
 	isFirstOther := !t.locks.hasOtherHomes && home != t.gateway.host.Region
 	t.locks.hasOtherHomes = t.locks.hasOtherHomes || isFirstOther
 	switch {
@@ -24,7 +26,7 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	case !isFirstOther:
 	case t.locks.hasPreceded():
 		t.sendNotice(t.attempts.AbortAsGlobal())
-		preceded := &protocol.Read{Span: kv.Span{Start: t.locks.precededKey}}
+		preceded := &protocol.Read{Span: kvkey.Span{Start: t.locks.precededKey}}
 		return t.failOn(preceded, newSerializationError("pending updates of a locked row by cross-region transactions"))
 	case t.isGlobalTxn() && t.attempts.HasLocks():
 		t.sendNotice(t.attempts.AnnounceGlobalCommit())
@@ -66,7 +68,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 		if !c.hasOptionalLocks {
 			t.locks.hasRequested = true
 			t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = c.read.GetFirstKey(), false
-			t.locks.hasSchema = t.locks.hasSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
+			t.locks.hasSchema = t.locks.hasSchema || kvkey.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
 		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()

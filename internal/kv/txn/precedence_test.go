@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -120,12 +121,12 @@ func TestS16LockDoesNotPrecedeBeyondTheGlobalLog(t *testing.T) {
 		stock, buyer := c.startRemoteReservation("stock")
 		writer := c.begin(2)
 		writer.update(stock, writer.lock(stock)-1)
-		c.logs[kv.GlobalGroup].setStalled(true, 1)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 1)
 		buyer.commit()
 		c.expectCode(writer.tryCommit(), "40001")
 		locked := startOperation(func() int64 { return c.begin(2).lock(stock) })
 		time.Sleep(100 * time.Millisecond)
-		c.logs[kv.GlobalGroup].setStalled(false, 1)
+		c.logs[clusterid.GlobalGroup].setStalled(false, 1)
 		expectEqual(c, "locked stock", <-locked, 7)
 	})
 }
@@ -173,7 +174,7 @@ func TestS16NothingFollowsAnUnsettledHold(t *testing.T) {
 		"lock":   func(follower *client, stock []byte) { follower.update(stock, follower.lock(stock)-1) },
 		"escrow": func(follower *client, stock []byte) { follower.reserve(stock, 1) },
 	} {
-		runCluster(t, map[kv.NodeID]time.Duration{4: -45 * time.Millisecond, 5: -45 * time.Millisecond}, func(c *testCluster) {
+		runCluster(t, map[clusterid.NodeID]time.Duration{4: -45 * time.Millisecond, 5: -45 * time.Millisecond}, func(c *testCluster) {
 			eastStock, westStock := newKey(partitionA, name), newKey(partitionW, name)
 			c.begin(1).put(eastStock, 0).put(westStock, 0).commit()
 			restocker := c.begin(3)
@@ -196,7 +197,7 @@ func TestRetryOnAnotherGatewayWaitsForGlobalHolds(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock, buyer := c.startRemoteReservation("stock")
 		cart, order := newKey(partitionB, "cart"), newKey(partitionW, "order")
-		checkOut := func(node kv.NodeID) error {
+		checkOut := func(node clusterid.NodeID) error {
 			writer := c.begin(node)
 			defer writer.Rollback()
 			writer.get(cart)
@@ -309,7 +310,7 @@ func TestS16LateNoticeDoesNotDeferALocalCommit(t *testing.T) {
 		buyer.reserve(stock, 3)
 		buyer.commit()
 		leader := c.nodes[1].host
-		leader.Router.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsGlobalTxn: true})
+		leader.Router.SendFinish(protocol.Finish{Groups: []clusterid.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsGlobalTxn: true})
 		expectEqual(c, "locked stock", c.begin(1).lock(stock), 7)
 	})
 }

@@ -4,14 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func TestLocalReadDoesNotWaitForGlobalHolds(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock, remoteBuyer := c.startRemoteReservation("stock")
 		elapsed := measureDuration(func() {
-			for _, partition := range []kv.Partition{partitionA, partitionB} {
+			for _, partition := range []kvkey.Partition{partitionA, partitionB} {
 				buyer := c.begin(2)
 				buyer.put(newKey(partition, "order"), buyer.get(stock)).reserve(stock, 1)
 				buyer.commit()
@@ -35,7 +37,7 @@ func checkReadPrecedesHold(c *testCluster, read func(*client, []byte) int64, int
 		copier.put(copied, read(copier, stock))
 		// The marker appears at the hold's timestamp.
 		marker := newKey(partitionB, delay.String()+" marker")
-		c.expectCode(buyer.Put(marker, newRow(1), kv.AllColumns), "")
+		c.expectCode(buyer.Put(marker, newRow(1), kvrow.AllColumns), "")
 		committed := startOperation(buyer.tryCommit)
 		seenCopy := startOperation(func() int64 {
 			for c.read(2, marker) == absent {
@@ -48,7 +50,7 @@ func checkReadPrecedesHold(c *testCluster, read func(*client, []byte) int64, int
 		time.Sleep(delay)
 		err := startOperation(copier.tryCommit)
 		time.Sleep(2 * globalLead)
-		c.logs[kv.GlobalGroup].setStalled(false, 1)
+		c.logs[clusterid.GlobalGroup].setStalled(false, 1)
 		seen := <-seenCopy
 		if <-err == nil {
 			commitCount++
@@ -68,7 +70,7 @@ func TestS16ReadDoesNotPrecedeBeyondTheGlobalLog(t *testing.T) {
 		runCluster(t, nil, func(c *testCluster) {
 			checkReadPrecedesHold(c, read, func() {
 				time.Sleep(wanRoundTrip/2 - time.Millisecond)
-				c.logs[kv.GlobalGroup].setStalled(true, 1)
+				c.logs[clusterid.GlobalGroup].setStalled(true, 1)
 			})
 		})
 	}

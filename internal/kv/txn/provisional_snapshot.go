@@ -3,8 +3,8 @@ package txn
 import (
 	"context"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // After a restart with earlier clocks, other nodes may have committed above this node's clock. The global log
@@ -36,7 +36,7 @@ func (t *transaction) awaitsClockConfirmation() bool {
 	}
 	isConfirmed := t.gateway.isClockConfirmed(host.Clock.Latest())
 	return !host.Clock.IsAnchored() ||
-		!isConfirmed && host.GetTopology().Groups[kv.GlobalGroup].HasQuorum(host.Transport.IsReachable)
+		!isConfirmed && host.GetTopology().Groups[clusterid.GlobalGroup].HasQuorum(host.Transport.IsReachable)
 }
 
 func (t *transaction) mustReplaceSnapshot() bool {

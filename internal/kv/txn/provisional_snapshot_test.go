@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 func TestStaleQueryReportsNoFutureTimestampAfterARestart(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		// Node 5 has run no transaction, so its first snapshot precedes a current global log.
-		c.logs[kv.GlobalGroup].setStalled(true, 5)
+		c.logs[clusterid.GlobalGroup].setStalled(true, 5)
 		time.Sleep(time.Second)
-		time.AfterFunc(time.Second, func() { c.logs[kv.GlobalGroup].setStalled(false, 5) })
+		time.AfterFunc(time.Second, func() { c.logs[clusterid.GlobalGroup].setStalled(false, 5) })
 		reader := c.begin(5)
 		reader.options.MaxStaleness, reader.options.RequiresConfirmedClock = 5*time.Second, true
 		c.expectCode(reader.runStatement(func() error {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // startBuyers starts local transactions that each reserve one unit of stock.
@@ -19,7 +21,7 @@ func (c *testCluster) startBuyers(stock []byte, count int) (results []chan error
 	return results
 }
 
-func (c *testCluster) beginInteractive(node kv.NodeID) *client {
+func (c *testCluster) beginInteractive(node clusterid.NodeID) *client {
 	started := &client{cluster: c, session: c.nodes[node].gateway.NewSession()}
 	started.Txn = started.session.Begin(kv.TxnOptions{IsInteractive: true})
 	return started
@@ -198,7 +200,7 @@ func TestUpgradeOfAGlobalHoldDoesNotStarveBehindLocalHolds(t *testing.T) {
 		stock := newKey(partitionA, "stock")
 		c.begin(1).put(stock, 1000).commit()
 		// A writer of a global row never yields its hold.
-		writer, buyer := c.begin(4).put(newKey(kv.UnleasedGlobal, "price"), 1), c.begin(2)
+		writer, buyer := c.begin(4).put(newKey(kvkey.UnleasedGlobal, "price"), 1), c.begin(2)
 		writer.reserve(stock, 1)
 		buyer.reserve(stock, 1)
 		committed := startOperation(func() error { return writer.update(stock, writer.lock(stock)-1).tryCommit() })

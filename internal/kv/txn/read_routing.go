@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 )
@@ -27,7 +27,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 		// Only a leader knows that locks have lasted, which spares reading their spans again.
 		return
 	}
-	if c.Home == kv.GlobalHome {
+	if c.Home == clusterid.GlobalHome {
 		// An acknowledged global commit is settled, so it lies below every clock: none is uncertain.
 		read.UncertaintyLimit = 0
 		if t.routing.readsGlobalAtLeader && t.snapshot.isStale() {
@@ -35,7 +35,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 		}
 		c.IsLocalOnly = read.OldestTimestamp == 0
 		if !c.IsLocalOnly {
-			c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{host.Node}}
+			c.Nearby = &router.NearbyReplicas{Nodes: []clusterid.NodeID{host.Node}}
 		}
 		return
 	}
@@ -69,7 +69,7 @@ func (t *transaction) prefersReadReplicas(batch *readBatch) bool {
 // tryRedirectGlobalReads reports whether c must be repeated at the global leader, and then sets readsGlobalAtLeader.
 // A restart ends this node's pins, such as that of a cut-off region's timestamp. The leader may have them.
 func (t *transaction) tryRedirectGlobalReads(c *readCall) bool {
-	if c.Response.Status != protocol.TooOld || c.Home != kv.GlobalHome || !t.snapshot.isStale() || t.routing.readsGlobalAtLeader {
+	if c.Response.Status != protocol.TooOld || c.Home != clusterid.GlobalHome || !t.snapshot.isStale() || t.routing.readsGlobalAtLeader {
 		return false
 	}
 	t.routing.readsGlobalAtLeader = true
@@ -83,7 +83,7 @@ func (t *transaction) retryTooOldReads(ctx context.Context, calls []*call) error
 		return nil
 	}
 	for _, c := range calls {
-		if c.Response.Status != protocol.TooOld || c.Nearby != nil || c.Home == kv.GlobalHome {
+		if c.Response.Status != protocol.TooOld || c.Nearby != nil || c.Home == clusterid.GlobalHome {
 			continue
 		}
 		// Only a leader has locks and recent changes, and resolves uncertainty.

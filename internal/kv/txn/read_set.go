@@ -6,6 +6,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // readSet is what a transaction relies on. A move of the snapshot checks it, and the commit validates it (S7 to S9).
@@ -20,8 +22,8 @@ type readSet struct {
 	// statements divides spans and conditions by statement.
 	statements []statementExtent `prefetch:"follow"`
 	// deltaIndexes are the indexes in which the transaction has buffered a delta.
-	deltaIndexes []kv.IndexID
-	// hasSchema is set while spans has the read of kv.SchemaVersionKey.
+	deltaIndexes []kvkey.IndexID
+	// hasSchema is set while spans has the read of kvkey.SchemaVersionKey.
 	hasSchema bool
 	// omitsSpans is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsSpans bool
@@ -77,9 +79,9 @@ func (r *readSet) getConditionsOf(statement int) []conditionRead {
 	return r.conditions[r.statements[statement].firstCondition:r.getExtentAfter(statement).firstCondition]
 }
 
-func (r *readSet) isReadAfter(statement int, key []byte, columns kv.ColumnSet) bool {
+func (r *readSet) isReadAfter(statement int, key []byte, columns kvrow.ColumnSet) bool {
 	return slices.ContainsFunc(r.spans[r.getExtentAfter(statement).firstRead:], func(read protocol.Read) bool {
-		return read.Columns&columns&^kv.Existence != 0 && read.Span.Contains(key)
+		return read.Columns&columns&^kvrow.Existence != 0 && read.Span.Contains(key)
 	})
 }
 

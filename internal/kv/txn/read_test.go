@@ -5,16 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // slowClocks puts nodes 2 and 5 almost the whole bound behind the others.
-var slowClocks = map[kv.NodeID]time.Duration{2: -45 * time.Millisecond, 5: -45 * time.Millisecond}
+var slowClocks = map[clusterid.NodeID]time.Duration{2: -45 * time.Millisecond, 5: -45 * time.Millisecond}
 
 func TestS1FutureTimestampsStayOutOfClocks(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		done := startOperation(func() bool {
-			c.begin(1).put(newKey(kv.LeasedGlobal, "price"), 1).commit()
+			c.begin(1).put(newKey(kvkey.LeasedGlobal, "price"), 1).commit()
 			reader := c.begin(2)
 			c.expectCode(reader.runStatement(func() error { return reader.RequireSnapshot(c.Context(), kv.FixedSnapshot) }), "")
 			reader.get(newKey(partitionA, "row"))
@@ -56,7 +59,7 @@ func TestS4LaggingReplicaDoesNotAnswer(t *testing.T) {
 	runCluster(t, slowClocks, func(c *testCluster) {
 		key := newKey(partitionA, "row")
 		for stalledCount, expectedRoundTrips := range []int{0, 0, 1} {
-			c.logs[groupA].setStalled(true, []kv.NodeID{5, 4}[:stalledCount]...)
+			c.logs[groupA].setStalled(true, []clusterid.NodeID{5, 4}[:stalledCount]...)
 			c.begin(1).put(key, int64(stalledCount)).commit()
 			reader := c.begin(5)
 			expectEqual(c, "value", reader.get(key), int64(stalledCount))
@@ -76,7 +79,7 @@ func TestS4ReadBelowThresholdIsRefused(t *testing.T) {
 		time.Sleep(time.Second)
 		c.begin(1).put(first, 2).put(second, 2).commit()
 		time.Sleep(6 * time.Second)
-		_, err := reader.tryGet(second, kv.ReadOptions{Columns: kv.AllColumns})
+		_, err := reader.tryGet(second, kv.ReadOptions{Columns: kvrow.AllColumns})
 		c.expectCode(err, "40001")
 	})
 }
@@ -93,7 +96,7 @@ func TestS5ReadSeesCommitAboveItsClock(t *testing.T) {
 }
 
 func TestS5UncertaintyUsesThePrepareTime(t *testing.T) {
-	runCluster(t, map[kv.NodeID]time.Duration{1: 45 * time.Millisecond}, func(c *testCluster) {
+	runCluster(t, map[clusterid.NodeID]time.Duration{1: 45 * time.Millisecond}, func(c *testCluster) {
 		first, second := newKey(partitionA, "row"), newKey(partitionB, "row")
 		// The commit timestamp comes from the fast leader of A, and reaches the leader of B late.
 		// The hybrid clock of B trails that of A by 4 to 7 ms, so only a shorter commit stays above it.
@@ -109,7 +112,7 @@ func TestS5UncertaintyUsesThePrepareTime(t *testing.T) {
 
 func TestS6GlobalReadsNeverGoBackInTime(t *testing.T) {
 	runCluster(t, slowClocks, func(c *testCluster) {
-		key := newKey(kv.LeasedGlobal, "price")
+		key := newKey(kvkey.LeasedGlobal, "price")
 		for _, value := range []int64{1, absent} {
 			committed := startOperation(c.begin(1).put(key, value).tryCommit)
 			for c.read(1, key) != value {
@@ -127,7 +130,7 @@ func TestLongTransactionKeepsItsSnapshotAndCommits(t *testing.T) {
 		c.begin(1).put(quiet, 1).put(busy, 0).commit()
 		reader, writer, loser := c.begin(2), c.begin(2), c.begin(2)
 		reader.get(quiet)
-		writer.scan(kv.Scan{Span: kv.PrefixSpan(quiet)})
+		writer.scan(kv.Scan{Span: kvkey.PrefixSpan(quiet)})
 		loser.get(busy)
 		time.Sleep(time.Second)
 		c.begin(1).put(busy, absent).commit()
@@ -172,7 +175,7 @@ func TestS4StaleStatementRereadsWhenItsSnapshotStepsBack(t *testing.T) {
 		c.begin(1).put(keys[0], 2).put(keys[1], 2).commit()
 		time.Sleep(time.Second)
 
-		reader, rows := c.begin(5), make([]kv.Row, len(keys))
+		reader, rows := c.begin(5), make([]kvrow.Row, len(keys))
 		reader.options.MaxStaleness = 5 * time.Second
 		c.setReadReplicas(groupA, 4)
 		c.expectCode(reader.runStatement(func() (err error) {
@@ -195,7 +198,7 @@ func TestScanMergesOwnWrites(t *testing.T) {
 		savepoint := writer.Savepoint()
 		writer.put(key(2), 21).put(key(4), 40).RollbackTo(savepoint)
 		for limit := range 4 {
-			scan := kv.Scan{Span: kv.PrefixSpan(newKey(partitionA, "")), Limit: limit}
+			scan := kv.Scan{Span: kvkey.PrefixSpan(newKey(partitionA, "")), Limit: limit}
 			expectEqual(c, "forward", fmt.Sprint(writer.scan(scan)), "[10 20 49 60]")
 			scan.Reverse = true
 			expectEqual(c, "reverse", fmt.Sprint(writer.scan(scan)), "[60 49 20 10]")
@@ -205,7 +208,7 @@ func TestScanMergesOwnWrites(t *testing.T) {
 
 func TestClearIndex(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		for _, partition := range []kv.Partition{partitionA, kv.LeasedGlobal} {
+		for _, partition := range []kvkey.Partition{partitionA, kvkey.LeasedGlobal} {
 			key := newKey(partition, "row")
 			c.begin(1).put(key, 1).commit()
 			c.expectCode(c.nodes[5].gateway.ClearIndex(c.Context(), newKey(partition, "")), "")
@@ -219,7 +222,7 @@ func TestClearIndex(t *testing.T) {
 func TestS4RemoteReadIsFreshWithoutWaitingOutSkew(t *testing.T) {
 	runCluster(t, slowClocks, func(c *testCluster) {
 		for value := range int64(10) {
-			key := newKey([]kv.Partition{partitionA, partitionB}[value%2], "row")
+			key := newKey([]kvkey.Partition{partitionA, partitionB}[value%2], "row")
 			time.Sleep(133 * time.Millisecond)
 			c.begin(1).put(key, value).commit()
 			wait := measureDuration(func() { expectEqual(c, "value", c.read(4, key), value) })

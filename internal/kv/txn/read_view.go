@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // readView implements kv.ReadView. Its registration pins snapshot.
@@ -113,5 +114,5 @@ func (t *transaction) consumeBatch(ctx context.Context, batch *readBatch, consum
 	case batch.view == nil:
 		return t.completeRefresh(ctx)
 	}
-	return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
+	return t.failWithConflict(kvkey.GetPartition(changed.Span.Start).Home, changed)
 }

@@ -6,19 +6,22 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/topology"
 )
 
 // splitByGroup calls visit with each part of read that lies in one group.
-func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
+func (g *Gateway) splitByGroup(read protocol.Read, visit func(clusterid.GroupID, protocol.Read)) {
 	g.splitByGroupIn(nil, read, visit)
 }
 
 // splitByGroupIn is splitByGroup by the directory of past, unless that is nil.
-func (g *Gateway) splitByGroupIn(past *topology.Topology, read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
+func (g *Gateway) splitByGroupIn(past *topology.Topology, read protocol.Read, visit func(clusterid.GroupID, protocol.Read)) {
 	for cursor := (protocol.Cursor{Span: read.Span}); cursor.Span.Start != nil; {
 		group, boundary := g.router.RouteSpanIn(past, cursor.Span, false)
 		read.Span, cursor.Span = cursor.Split(boundary)
@@ -78,7 +81,7 @@ func (t *transaction) failIfGlobalReadChanged() error {
 	}
 	now := t.gateway.host.Clock.Now()
 	for i, read := range t.reads.spans {
-		if read.Locked || kv.GetPartition(read.Span.Start).Home != kv.GlobalHome {
+		if read.Locked || kvkey.GetPartition(read.Span.Start).Home != clusterid.GlobalHome {
 			continue
 		}
 		_, status := t.gateway.host.ValidateGlobalReads(t.reads.spans[i:i+1], now)
@@ -87,7 +90,7 @@ func (t *transaction) failIfGlobalReadChanged() error {
 			return t.failIfGlobalReadChanged()
 		}
 		if status == protocol.Conflict {
-			return t.failWithConflict(kv.GlobalHome, new(read))
+			return t.failWithConflict(clusterid.GlobalHome, new(read))
 		}
 	}
 	return nil
@@ -186,7 +189,7 @@ func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read,
 				return !covered.Contains(pair.Key) || !matches
 			}
 			isEqual := func(a, b kv.Pair) bool {
-				return bytes.Equal(a.Key, b.Key) && kv.EqualColumns(a.Row, b.Row, read.Columns)
+				return bytes.Equal(a.Key, b.Key) && kvrow.EqualColumns(a.Row, b.Row, read.Columns)
 			}
 			oldPairs := slices.DeleteFunc(before[i].Pairs, isOutside)
 			newPairs := slices.DeleteFunc(after[i].Pairs, isOutside)

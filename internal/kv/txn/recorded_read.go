@@ -4,6 +4,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var _ kv.GlobalReadRecorder = (*transaction)(nil)
@@ -13,7 +15,7 @@ func (t *transaction) TryRecordGlobalRead(key []byte, timestamp hlc.Timestamp) b
 	if t.writes.getPosition() == 0 {
 		return true
 	}
-	t.addRead(protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: timestamp})
+	t.addRead(protocol.Read{Span: kvkey.Span{Start: key}, Columns: kvrow.AllColumns, Timestamp: timestamp})
 	index := len(t.reads.spans) - 1
 	if timestamp < t.snapshot.timestamp {
 		through, _ := t.gateway.host.ValidateGlobalReads(t.reads.spans[index:], t.snapshot.timestamp)

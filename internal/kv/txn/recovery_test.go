@@ -6,6 +6,8 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // The test plays an abandoned escrow attempt that reaches the leader after the commit record.
@@ -33,7 +35,7 @@ func TestAttemptLoggedAfterItsCommitRecordIsResolved(t *testing.T) {
 func TestAttemptWithUnroutedParticipantIsResolved(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		writer := c.begin(3).put(newKey(partitionA, "row"), 1)
-		c.expectCode(writer.Put(newKey(kv.Partition{Home: 1, Class: 9}, "row"), newRow(1), kv.AllColumns), "")
+		c.expectCode(writer.Put(newKey(kvkey.Partition{Home: 1, Class: 9}, "row"), newRow(1), kvrow.AllColumns), "")
 		c.logs[groupA].setHoldsCommits(true)
 		committed := startOperation(writer.tryCommit)
 		time.Sleep(time.Millisecond)

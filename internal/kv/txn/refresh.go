@@ -5,9 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // ExceedsStaleness implements kv.Txn.
@@ -53,7 +54,7 @@ func (t *transaction) refreshSnapshot(ctx context.Context) error {
 func (t *transaction) deferRefresh(ctx context.Context, now, limit hlc.Timestamp) error {
 	t.snapshot.refreshTarget, t.locks.lastRow = limit, lockedRow{}
 	t.pins[refreshTargetPin].Store(int64(limit))
-	reads := newSchemaReads(t.snapshot.timestamp, kv.SchemaVersionKey)
+	reads := newSchemaReads(t.snapshot.timestamp, kvkey.SchemaVersionKey)
 	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
 	switch {
 	case changed == nil:
@@ -75,12 +76,12 @@ func (t *transaction) CheckSchemaUse(ctx context.Context) error {
 	}
 	keys := t.options.SchemaUser.ListUsedSchemaKeys()
 	if len(keys) == 0 {
-		return t.failWithConflict(kv.GlobalHome, &newSchemaReads(t.snapshot.timestamp, kv.SchemaVersionKey)[0])
+		return t.failWithConflict(clusterid.GlobalHome, &newSchemaReads(t.snapshot.timestamp, kvkey.SchemaVersionKey)[0])
 	}
 	reads := newSchemaReads(t.snapshot.timestamp, keys...)
 	changed, err := t.findChangedRead(ctx, reads, t.snapshot.newerSchemaTimestamp, func(*protocol.Read) bool { return true })
 	if changed != nil {
-		return t.failWithConflict(kv.GlobalHome, changed)
+		return t.failWithConflict(clusterid.GlobalHome, changed)
 	}
 	return err
 }

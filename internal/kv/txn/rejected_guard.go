@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // rejection is an escrow update that one of guards has rejected. Its recorded read shares the memory of key,
@@ -42,7 +43,7 @@ func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 				return err
 			}
 			if isTrue {
-				t.reads.conditions, t.reads.spans[index].Columns = append(t.reads.conditions, negated), kv.Existence
+				t.reads.conditions, t.reads.spans[index].Columns = append(t.reads.conditions, negated), kvrow.Existence
 				break
 			}
 		}
@@ -53,7 +54,7 @@ func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 // tryKeepGuardFalse follows the rejection of escrow. It takes a hold that changes nothing and whose guard is the negation of one
 // of escrow's, so that the commit depends on that guard alone rather than on the exact values of a busy row.
 func (t *transaction) tryKeepGuardFalse(ctx context.Context, escrow *kv.Escrow) (isKept bool, err error) {
-	negated := kv.Escrow{Key: escrow.Key, Delta: kv.NewRow(nil)}
+	negated := kv.Escrow{Key: escrow.Key, Delta: kvrow.NewRow(nil)}
 	for fields := escrow.Delta.Fields(); fields.NextIncrement(); {
 		negated.Delta = negated.Delta.AppendInt(fields.Column, 0)
 	}

@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Many blocks scan the same few rows twice. The first statement learns that (kv.StatementProfile), and keeps its page,
@@ -25,7 +27,7 @@ type recordedScan struct {
 	// keptAt is the snapshot at which pairs has the columns of the stored rows, or zero if the page is not kept.
 	keptAt, readAt hlc.Timestamp
 	pairs          []kv.Pair
-	columns        kv.ColumnSet
+	columns        kvrow.ColumnSet
 	isRepeated     bool
 }
 
@@ -35,7 +37,7 @@ type scanHistory struct {
 	pairMemory arena.Arena[kv.Pair]
 }
 
-func (h *scanHistory) findScan(span kv.Span, isReverse bool) *recordedScan {
+func (h *scanHistory) findScan(span kvkey.Span, isReverse bool) *recordedScan {
 	for i := range h.scans {
 		cursor := &h.scans[i].cursor
 		if cursor.Reverse == isReverse && isSameSpan(cursor.Span, span) {
@@ -68,7 +70,7 @@ func (t *transaction) isRepeatable(scans []kv.Scan, options kv.ReadOptions) bool
 	case t.snapshot.state != snapshotFresh || t.snapshot.wasRefreshed || t.activeView != nil || t.isBulk():
 	default:
 		start := scans[0].Span.Start
-		return kv.GetPartition(start).Home == t.gateway.host.Region && t.findLearnedLock(start) == kv.NoReadLock
+		return kvkey.GetPartition(start).Home == t.gateway.host.Region && t.findLearnedLock(start) == kv.NoReadLock
 	}
 	return false
 }
@@ -116,7 +118,7 @@ func (t *transaction) keepPage(recorded *recordedScan, pairs []kv.Pair) {
 
 // tryReusePage reports whether it has answered scan from the page of first.
 func (t *transaction) tryReusePage(first *recordedScan, scan *kv.Scan, options kv.ReadOptions) bool {
-	columns := options.Columns | kv.Existence
+	columns := options.Columns | kvrow.Existence
 	if first.profile.RepeatedColumns.Load() != uint64(columns) {
 		first.profile.RepeatedColumns.Store(uint64(columns))
 	}
@@ -150,6 +152,6 @@ func (t *transaction) addRepeatedRead(repeated protocol.Read) {
 	t.addRead(repeated)
 }
 
-func isSameSpan(first, second kv.Span) bool {
+func isSameSpan(first, second kvkey.Span) bool {
 	return bytes.Equal(first.Start, second.Start) && bytes.Equal(first.End, second.End)
 }

@@ -5,15 +5,17 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var (
-	cartSpan                    = kv.PrefixSpan(newKey(partitionB, "cart"))
+	cartSpan                    = kvkey.PrefixSpan(newKey(partitionB, "cart"))
 	firstCartKey, secondCartKey = newKey(partitionB, "cart1"), newKey(partitionB, "cart2")
 )
 
 // scanKeys is a statement that reads the schema version, as one of SQL does, and returns the keys of a short span.
-func (c *client) scanKeys(span kv.Span, options kv.ReadOptions) (keys [][]byte) {
+func (c *client) scanKeys(span kvkey.Span, options kv.ReadOptions) (keys [][]byte) {
 	c.cluster.Helper()
 	scans := make([]kv.Scan, 1)
 	c.cluster.expectCode(c.runStatement(func() error {
@@ -33,7 +35,7 @@ func (c *client) scanKeys(span kv.Span, options kv.ReadOptions) (keys [][]byte) 
 func (c *testCluster) beginWithKeptPage() *client {
 	shopper := c.beginWithProfile(3, new(kv.StatementProfile))
 	trainPredictor(&shopper.options.Profile.RepeatedScan)
-	shopper.options.Profile.RepeatedColumns.Store(uint64(kv.AllColumns))
+	shopper.options.Profile.RepeatedColumns.Store(uint64(kvrow.AllColumns))
 	shopper.options.Locks = kv.LocksAfterHolds
 	expectEqual(c, "row count", len(shopper.scanKeys(cartSpan, kv.ReadOptions{})), 1)
 	shopper.requireLocks()

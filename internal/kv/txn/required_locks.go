@@ -3,16 +3,18 @@ package txn
 import (
 	"context"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/txn/commit"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // assignRequiredLocks adds to plan the locks that its prepares and its decision must verify.
 func (t *transaction) assignRequiredLocks(plan *commit.Plan) {
 	for _, locked := range t.locks.required {
-		t.gateway.splitByGroup(locked, func(group kv.GroupID, part protocol.Read) {
-			if group == kv.GlobalGroup {
+		t.gateway.splitByGroup(locked, func(group clusterid.GroupID, part protocol.Read) {
+			if group == clusterid.GlobalGroup {
 				plan.GlobalLocks = append(plan.GlobalLocks, part)
 				return
 			}
@@ -50,7 +52,7 @@ func (t *transaction) verifyLockedStorage(ctx context.Context) error {
 	}
 	// No transaction uses a new schema before every clock has passed it (S6).
 	now := t.gateway.host.Clock.Now()
-	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp}}
+	reads := []protocol.Read{{Span: kvkey.Span{Start: kvkey.SchemaVersionKey}, Columns: kvrow.AllColumns, Timestamp: t.snapshot.timestamp}}
 	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
 	if changed == nil {
 		return err
@@ -64,7 +66,7 @@ func (t *transaction) verifyLockedStorage(ctx context.Context) error {
 
 // addCheck adds each group's part of read to the checks of batch.
 func (t *transaction) addCheck(batch *readBatch, read protocol.Read) {
-	t.gateway.splitByGroupIn(t.routing.formerOwners.findDirectory(&batch.template), read, func(group kv.GroupID, part protocol.Read) {
+	t.gateway.splitByGroupIn(t.routing.formerOwners.findDirectory(&batch.template), read, func(group clusterid.GroupID, part protocol.Read) {
 		c := batch.findCall(group, part.Span.Start)
 		c.read.Checks = append(c.read.Checks, part)
 	})

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // A retry keeps the age of its first attempt, and gives up optimism step by step. In the end it locks all
@@ -71,7 +72,7 @@ func (p *retryPolicy) getHistoryAfter(start hlc.Timestamp, failure error, wasRem
 	history.wasVictim = history.wasVictim || pgerror.GetCode(failure) == pgerrcode.DeadlockDetected
 	if p.hasGlobalConflict {
 		history.globalConflictCount++
-		if p.contested == nil || kv.GetIndexID(p.contested.Span.Start).IsInternal() {
+		if p.contested == nil || kvkey.GetIndexID(p.contested.Span.Start).IsInternal() {
 			history.schemaConflictCount++
 		}
 	}

@@ -5,28 +5,31 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
-// One read of kv.SchemaVersionKey stands for all schema rows that a transaction uses: while the version is
+// One read of kvkey.SchemaVersionKey stands for all schema rows that a transaction uses: while the version is
 // unchanged, so are they. Once it has changed, reads of those rows replace it, with the same timestamp, and
 // S8 and S9 check them like any other global read. journal/design/schema-conflicts.md has the rule.
 
 func isSchemaRead(read protocol.Read) bool {
-	return read.Span.IsPoint() && bytes.Equal(read.Span.Start, kv.SchemaVersionKey)
+	return read.Span.IsPoint() && bytes.Equal(read.Span.Start, kvkey.SchemaVersionKey)
 }
 
 func isGlobalRead(read protocol.Read) bool {
-	return kv.GetPartition(read.Span.Start).Home == kv.GlobalHome
+	return kvkey.GetPartition(read.Span.Start).Home == clusterid.GlobalHome
 }
 
 func newSchemaReads(timestamp hlc.Timestamp, keys ...[]byte) []protocol.Read {
 	reads := make([]protocol.Read, len(keys))
 	for i, key := range keys {
-		reads[i] = protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: timestamp}
+		reads[i] = protocol.Read{Span: kvkey.Span{Start: key}, Columns: kvrow.AllColumns, Timestamp: timestamp}
 	}
 	return reads
 }
@@ -68,7 +71,7 @@ func (t *transaction) narrowAfterConflict(status protocol.Status, contested *pro
 	return t.narrowSchemaRead()
 }
 
-// schemaVersion is a session's last read of kv.SchemaVersionKey.
+// schemaVersion is a session's last read of kvkey.SchemaVersionKey.
 type schemaVersion struct {
 	read       [1]protocol.Read
 	value      int64
@@ -82,7 +85,7 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 	if err := t.meetSnapshotRequirement(ctx); err != nil {
 		return 0, err
 	}
-	if written := t.writes.find(kv.SchemaVersionKey, t.writes.getPosition()); written != nil {
+	if written := t.writes.find(kvkey.SchemaVersionKey, t.writes.getPosition()); written != nil {
 		version, _ := written.Value.GetInt(1)
 		return version, t.failure
 	}
@@ -90,16 +93,16 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 		return t.session.schema.value, err
 	}
 	if t.isCachedSchemaCurrent() {
-		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp})
+		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kvrow.AllColumns, Timestamp: t.snapshot.timestamp})
 		t.reads.newestGlobalChange = max(t.reads.newestGlobalChange, t.session.schema.lastChange)
 	} else {
-		var rows [1]kv.Row
-		keys := [][]byte{kv.SchemaVersionKey}
-		if err := t.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
+		var rows [1]kvrow.Row
+		keys := [][]byte{kvkey.SchemaVersionKey}
+		if err := t.Get(ctx, keys, kv.ReadOptions{Columns: kvrow.AllColumns}, rows[:]); err != nil {
 			return 0, err
 		}
 		t.session.schema.read[0] = protocol.Read{
-			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot.timestamp,
+			Span: kvkey.Span{Start: kvkey.SchemaVersionKey}, Columns: kvrow.AllColumns, Timestamp: t.snapshot.timestamp,
 		}
 		t.session.schema.value, _ = rows[0].GetInt(1)
 		t.session.schema.lastChange, t.session.schema.validThrough = t.reads.newestGlobalChange, 0

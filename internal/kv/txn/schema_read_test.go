@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 func (c *client) getSchemaVersion() (version int64) {
@@ -18,13 +18,13 @@ func (c *client) getSchemaVersion() (version int64) {
 
 func TestCachedSchemaVersionEndsWithItsChange(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		c.begin(1).put(kv.SchemaVersionKey, 1).commit()
+		c.begin(1).put(kvkey.SchemaVersionKey, 1).commit()
 		block, queries := c.begin(3), c.begin(3)
 		defer block.Rollback()
 		expectEqual(c, "version", block.getSchemaVersion(), 1)
 		expectEqual(c, "version 1 is the latest", block.IsLatestSchemaVersion(1), true)
 		expectEqual(c, "another version is the latest", block.IsLatestSchemaVersion(0), false)
-		committed := startOperation(c.begin(1).put(kv.SchemaVersionKey, 2).tryCommit)
+		committed := startOperation(c.begin(1).put(kvkey.SchemaVersionKey, 2).tryCommit)
 		for ; len(committed) == 0; time.Sleep(10 * time.Millisecond) {
 			queries.getSchemaVersion()
 			queries.commit()

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var (
@@ -13,7 +16,7 @@ var (
 	laterKey   = newKey(partitionB, "later")
 )
 
-func (c *testCluster) beginQuery(node kv.NodeID) *client {
+func (c *testCluster) beginQuery(node clusterid.NodeID) *client {
 	session := c.nodes[node].gateway.NewSession()
 	return &client{cluster: c, session: session, Txn: session.Begin(kv.TxnOptions{ReadOnly: true, IsSingleQuery: true})}
 }
@@ -21,7 +24,7 @@ func (c *testCluster) beginQuery(node kv.NodeID) *client {
 // query reads keys in turn in one statement. In its first try it calls afterFirstRead, which may be nil.
 func (c *client) query(afterFirstRead func() error, keys ...[]byte) string {
 	c.cluster.Helper()
-	values, rows := make([]int64, len(keys)), make([]kv.Row, 1)
+	values, rows := make([]int64, len(keys)), make([]kvrow.Row, 1)
 	c.cluster.expectCode(c.runStatement(func() (err error) {
 		for i := 0; i < len(keys) && err == nil; i++ {
 			err = c.Get(c.cluster.Context(), keys[i:i+1], kv.ReadOptions{Columns: valueColumn.Set()}, rows)
@@ -84,7 +87,7 @@ func TestS18QueryWaitsForAWriteThatAReadReplicaAppliedFirst(t *testing.T) {
 // The writer read the old price, so a snapshot that includes the acknowledged new price includes the writer.
 func TestS18QueryWaitsForAPrepareThatAnAcknowledgedCommitMayFollow(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		price, writer := newKey(kv.LeasedGlobal, "price"), c.begin(1)
+		price, writer := newKey(kvkey.LeasedGlobal, "price"), c.begin(1)
 		writer.get(price)
 		c.commitSlowly(writer.put(skippedKey, 1), time.Second)
 		c.begin(3).put(price, 2).commit()
@@ -96,10 +99,10 @@ func TestS18QueryWaitsForAPrepareThatAnAcknowledgedCommitMayFollow(t *testing.T)
 func TestS18QueryWaitsForATransactionWithAssignments(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		loader := c.begin(1).put(laterKey, 1)
-		c.expectCode(loader.Put(laterKey, newRow(1).AppendInt(otherColumn, 0), kv.AllColumns), "")
+		c.expectCode(loader.Put(laterKey, newRow(1).AppendInt(otherColumn, 0), kvrow.AllColumns), "")
 		loader.commit()
 		writer := c.begin(1).put(skippedKey, 1)
-		assignment := kv.NewRow(nil).AppendAssignment(valueColumn, newRow(2)).AppendInt(otherColumn, 1)
+		assignment := kvrow.NewRow(nil).AppendAssignment(valueColumn, newRow(2)).AppendInt(otherColumn, 1)
 		result, err := writer.Add(c.Context(), &kv.Escrow{Key: laterKey, Delta: assignment})
 		c.expectCode(err, "")
 		expectEqual(c, "result", result, kv.EscrowApplied)
@@ -140,10 +143,10 @@ func TestS18ReportedTimestampLiesBelowASkippedPrepare(t *testing.T) {
 		expectEqual(c, "value", skipping.query(nil, skippedKey), "[-1]")
 		expectEqual(c, "timestamp is below the prepare", skipping.ReadTimestamp() < preparedBy, true)
 
-		rows := make([]kv.Row, 1)
+		rows := make([]kvrow.Row, 1)
 		c.expectCode(exact.runStatement(func() error {
 			exact.ReadTimestamp()
-			return exact.Get(c.Context(), [][]byte{skippedKey}, kv.ReadOptions{Columns: kv.AllColumns}, rows)
+			return exact.Get(c.Context(), [][]byte{skippedKey}, kv.ReadOptions{Columns: kvrow.AllColumns}, rows)
 		}), "")
 		expectEqual(c, "value at a timestamp that was reported first", getValue(rows[0]), 1)
 	})

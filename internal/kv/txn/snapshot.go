@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -176,11 +178,11 @@ func (t *transaction) moveOrKeepSnapshot(ctx context.Context, target hlc.Timesta
 		return errSnapshotKept
 	}
 	if changed != nil {
-		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
+		return t.failWithConflict(kvkey.GetPartition(changed.Span.Start).Home, changed)
 	}
 	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
 	// returned. Global rows come from this node's replica alone.
-	isRegional := func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome }
+	isRegional := func(read protocol.Read) bool { return kvkey.GetPartition(read.Span.Start).Home != clusterid.GlobalHome }
 	mayBeNewer := target < t.snapshot.timestamp && slices.ContainsFunc(t.reads.spans[t.statement.firstRead:], isRegional)
 	isValid := false
 	// The rest of the statement could use a part of the old schema that is not among the reads.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // snapshotState says what a snapshot guarantees. It only advances:
@@ -65,7 +65,7 @@ type snapshot struct {
 
 // observedTimestamp is a leader's clock at the transaction's first read in its group (S5).
 type observedTimestamp struct {
-	group kv.GroupID
+	group clusterid.GroupID
 	time  hlc.Timestamp
 }
 
@@ -109,7 +109,7 @@ func (s *snapshot) isUncertain() bool { return s.timestamp < s.uncertaintyLimit 
 
 func (s *snapshot) isRefreshDeferred() bool { return s.timestamp < s.refreshTarget }
 
-func (s *snapshot) findObservedTimestamp(group kv.GroupID) hlc.Timestamp {
+func (s *snapshot) findObservedTimestamp(group clusterid.GroupID) hlc.Timestamp {
 	for _, known := range s.observedTimestamps {
 		if known.group == group {
 			return known.time

@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 )
 
 // addBulkLocks makes a bulk transaction lock exactly the regional keys of c, although it records only spans (S31).
 func addBulkLocks(c *readCall, options kv.ReadOptions) {
 	read := &c.read
-	if c.Home == kv.GlobalHome {
+	if c.Home == clusterid.GlobalHome {
 		return
 	}
-	isOtherSpan := func(cursor protocol.Cursor) bool { return !isSameSpan(cursor.Span, kv.PrefixSpan(cursor.Span.Start)) }
+	isOtherSpan := func(cursor protocol.Cursor) bool {
+		return !isSameSpan(cursor.Span, kvkey.PrefixSpan(cursor.Span.Start))
+	}
 	if options.AreRowsUnused && !read.TakesLocks() && len(read.Cursors) > 1 && !slices.ContainsFunc(read.Cursors, isOtherSpan) {
 		read.LockShared, read.LockSpans, read.IsSparse = true, true, true
 	}
@@ -46,8 +50,8 @@ func (t *transaction) mergeLockedReads() {
 }
 
 func (t *transaction) tryExtendRead(merged *protocol.Read, next protocol.Read) bool {
-	span := kv.Span{Start: merged.Span.Start, End: slices.MaxFunc([][]byte{merged.Span.End, next.Span.End}, bytes.Compare)}
-	if !bytes.HasPrefix(next.Span.Start, span.Start[:kv.IndexPrefixLength]) {
+	span := kvkey.Span{Start: merged.Span.Start, End: slices.MaxFunc([][]byte{merged.Span.End, next.Span.End}, bytes.Compare)}
+	if !bytes.HasPrefix(next.Span.Start, span.Start[:kvkey.IndexPrefixLength]) {
 		return false
 	}
 	if _, boundary := t.gateway.router.RouteSpan(span, false); boundary != nil {

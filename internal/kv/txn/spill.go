@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/storage"
 )
 
@@ -28,7 +28,7 @@ type spilledWrites struct {
 	// discarded has the positions below recentStart that were rolled back. It is sorted and disjoint.
 	discarded []positionRange
 	// covered has every written key. It answers most lookups, as large writes tend to be ordered.
-	covered kv.Cover
+	covered kvkey.Cover
 	// hasGrowth is set once isGrowth has held for a write.
 	hasGrowth bool
 	// err is the first I/O error. It fails the transaction.
@@ -66,7 +66,7 @@ func (s *spilledWrites) recordWrite(write *protocol.Write) {
 func (s *spilledWrites) flushRecent() {
 	entries, spilled := s.recent.entries, new(spilledEntry)
 	s.addFile(0, func(yield func(*spilledEntry) bool) {
-		for latest := range kv.IterateSpan(&s.recent.latest, storage.AllKeys, false) {
+		for latest := range kvkey.IterateSpan(&s.recent.latest, storage.AllKeys, false) {
 			for index := latest; index >= 0; index = entries[index].previous {
 				spilled.position, spilled.Write = s.recentStart+index, entries[index].Write
 				if !yield(spilled) {
@@ -130,7 +130,7 @@ func (s *spilledWrites) countDiscardedBefore(position int) int {
 
 // find returns the net effect of the entries of key before position, or nil.
 func (s *spilledWrites) find(key []byte, position int) *bufferedWrite {
-	point := kv.Span{Start: key}
+	point := kvkey.Span{Start: key}
 	if !s.covered.Overlaps(point) {
 		return nil
 	}
@@ -178,7 +178,7 @@ func combineWrites(spilled *spilledEntry, recent *bufferedWrite) *bufferedWrite 
 }
 
 // listInSpan iterates in scan order over the net effect of each key's entries before position.
-func (s *spilledWrites) listInSpan(span kv.Span, reverse bool, position int) iter.Seq[*bufferedWrite] {
+func (s *spilledWrites) listInSpan(span kvkey.Span, reverse bool, position int) iter.Seq[*bufferedWrite] {
 	return func(yield func(*bufferedWrite) bool) {
 		if position == 0 || !s.covered.Overlaps(span) {
 			return
@@ -208,7 +208,7 @@ func (s *spilledWrites) listInSpan(span kv.Span, reverse bool, position int) ite
 	}
 }
 
-func (s *spilledWrites) openCursors(files []*spillFile, span kv.Span, reverse bool) (cursors []*spillCursor) {
+func (s *spilledWrites) openCursors(files []*spillFile, span kvkey.Span, reverse bool) (cursors []*spillCursor) {
 	for _, file := range files {
 		if file.mayOverlap(span) {
 			cursors = append(cursors, new(file.openCursor(span, reverse, &s.err)))

@@ -13,8 +13,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/storage"
 )
 
@@ -51,7 +51,7 @@ type spillFile struct {
 	// level counts the merges that its entries have passed.
 	level   int
 	blocks  []spillBlock
-	covered kv.Cover
+	covered kvkey.Cover
 	filter  []byte
 	// decoded has the entries of the block at decodedIndex, or is nil. They are never overwritten.
 	decoded      spilledEntries
@@ -67,7 +67,7 @@ type spillBlock struct {
 func (f *spillFile) writeEntries(entries iter.Seq[*spilledEntry]) error {
 	eventloop.Detach()
 	output, filter := bufio.NewWriterSize(f, spillWriteBufferBytes), spillFilterPolicy.NewWriter(pebble.TableFilter)
-	var covered kv.Cover
+	var covered kvkey.Cover
 	var encoded, lastKey []byte
 	block := &spillBlock{offset: -spillBlockBytes, byteCount: spillBlockBytes}
 	for entry := range entries {
@@ -92,7 +92,7 @@ func (f *spillFile) writeEntries(entries iter.Seq[*spilledEntry]) error {
 	return output.Flush()
 }
 
-func (f *spillFile) mayOverlap(span kv.Span) bool {
+func (f *spillFile) mayOverlap(span kvkey.Span) bool {
 	return f.covered.Overlaps(span) && (!span.IsPoint() || spillFilterPolicy.MayContain(pebble.TableFilter, f.filter, span.Start))
 }
 
@@ -117,14 +117,14 @@ type spillCursor struct {
 	entry *spilledEntry
 	err   *error
 	file  *spillFile
-	span  kv.Span
+	span  kvkey.Span
 	// step is 1 or -1.
 	step, blockIndex, entryIndex int
 	entries                      spilledEntries
 }
 
 // openCursor returns a cursor at the first entry in scan order. It records a failure in err, unless that is set.
-func (f *spillFile) openCursor(span kv.Span, reverse bool, err *error) spillCursor {
+func (f *spillFile) openCursor(span kvkey.Span, reverse bool, err *error) spillCursor {
 	c, bound := spillCursor{err: err, file: f, span: span, step: 1}, span.Start
 	if reverse && !span.IsPoint() {
 		c.step, bound = -1, span.End

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -21,7 +22,7 @@ func TestSpilledWritesMatchTheBufferInMemory(t *testing.T) {
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		generateKey := func() []byte {
-			return append(kv.AppendIndexPrefix(nil, kv.Partition{Home: 1}, 1, random.Uint32N(3)), byte(random.IntN(200)))
+			return append(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1}, 1, random.Uint32N(3)), byte(random.IntN(200)))
 		}
 		var expected, spilled writeBuffer
 		for step := range 1500 {
@@ -30,7 +31,7 @@ func TestSpilledWritesMatchTheBufferInMemory(t *testing.T) {
 			}
 			write := protocol.Write{Key: generateKey(), Changed: 1 << random.IntN(20)}
 			if random.IntN(5) > 0 {
-				write.Value = kv.NewRow(nil).AppendInt(1, int64(step)).AppendBytes(2, make([]byte, random.IntN(400)))
+				write.Value = kvrow.NewRow(nil).AppendInt(1, int64(step)).AppendBytes(2, make([]byte, random.IntN(400)))
 			}
 			expected.add(bufferedWrite{Write: write})
 			spilled.add(bufferedWrite{Write: write})
@@ -42,7 +43,7 @@ func TestSpilledWritesMatchTheBufferInMemory(t *testing.T) {
 					expected.add(bufferedWrite{Write: protocol.Write{Key: storage.AllKeys.End}})
 				}
 			}
-			span, reverse, position := kv.Span{Start: generateKey()}, random.IntN(2) == 0, random.IntN(spilled.getPosition()+1)
+			span, reverse, position := kvkey.Span{Start: generateKey()}, random.IntN(2) == 0, random.IntN(spilled.getPosition()+1)
 			if span.End = append(slices.Clone(span.Start), 0); random.IntN(10) == 0 {
 				span.End = generateKey()
 			}
@@ -75,9 +76,9 @@ func TestSpilledWritesOfOneKeyAreReadWithLinearAllocation(t *testing.T) {
 	var buffer writeBuffer
 	buffer.spill(engine, 16*valueBytes)
 	defer buffer.spilled.close()
-	write := protocol.Write{Key: kv.AppendIndexPrefix(nil, kv.Partition{Home: 1}, 1, 1), Changed: kv.AllColumns}
+	write := protocol.Write{Key: kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1}, 1, 1), Changed: kvrow.AllColumns}
 	for number := range int64(writeCount) {
-		write.Value = kv.NewRow(nil).AppendInt(1, number).AppendBytes(2, make([]byte, valueBytes))
+		write.Value = kvrow.NewRow(nil).AppendInt(1, number).AppendBytes(2, make([]byte, valueBytes))
 		buffer.add(bufferedWrite{Write: write})
 	}
 	for _, reverse := range []bool{false, true} {

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // An UPDATE that changes no value locks its row and buffers no write. The change of source is
 // acknowledged first, but lies above the clocks of the east.
 func TestUpdateWithoutChangesDoesNotCommitOnAStaleRead(t *testing.T) {
 	const skew = -45 * time.Millisecond
-	runCluster(t, map[kv.NodeID]time.Duration{1: skew, 2: skew, 3: skew}, func(c *testCluster) {
+	runCluster(t, map[clusterid.NodeID]time.Duration{1: skew, 2: skew, 3: skew}, func(c *testCluster) {
 		source, derived := newKey(partitionW, "source"), newKey(partitionB, "derived")
 		c.begin(4).put(source, 1).commit()
 		c.begin(2).put(derived, 1).commit()

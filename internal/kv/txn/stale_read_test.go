@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // setReadReplicas replaces the topology, because the nodes are reading the old one.
-func (c *testCluster) setReadReplicas(group kv.GroupID, nodes ...kv.NodeID) {
+func (c *testCluster) setReadReplicas(group clusterid.GroupID, nodes ...clusterid.NodeID) {
 	changed := newTopology()
 	changed.Groups[group].ReadReplicas = nodes
 	c.topologyAfterPlanning.Store(changed)
@@ -38,7 +40,7 @@ func TestS4StaleBatchRereadsWhatItsReplicasServedAtDifferentTimestamps(t *testin
 		c.begin(1).put(keys[0], 2).put(keys[1], 2).commit()
 		time.Sleep(time.Second)
 
-		reader, rows := c.begin(5), make([]kv.Row, len(keys))
+		reader, rows := c.begin(5), make([]kvrow.Row, len(keys))
 		reader.options.MaxStaleness = 5 * time.Second
 		c.expectCode(reader.runStatement(func() error {
 			return reader.Get(c.Context(), keys, kv.ReadOptions{Columns: valueColumn.Set()}, rows)

@@ -5,25 +5,28 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 func TestLockingReadTimesOutWhileTheGlobalLogStalls(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 		defer cancel()
-		keys := [][]byte{newKey(kv.UnleasedGlobal, "price"), newKey(partitionA, "row")}
+		keys := [][]byte{newKey(kvkey.UnleasedGlobal, "price"), newKey(partitionA, "row")}
 		retrier := c.begin(2)
 		retrier.get(keys[1])
 		c.begin(1).put(keys[1], 1).commit()
 		c.expectCode(retrier.tryPut(keys[1], 2), "40001")
 		retrier.Rollback()
-		c.logs[kv.GlobalGroup].setHoldsCommits(true)
+		c.logs[clusterid.GlobalGroup].setHoldsCommits(true)
 		time.Sleep(time.Second)
 
 		// The retry locks the regional key of its batch, but not the global one.
-		retried := startOperation(func() error { return retrier.beginNext().Get(ctx, keys, kv.ReadOptions{}, make([]kv.Row, 2)) })
-		c.expectCode(c.begin(1).Get(ctx, keys[:1], kv.ReadOptions{Lock: kv.LockWait}, make([]kv.Row, 1)), "58R01")
+		retried := startOperation(func() error { return retrier.beginNext().Get(ctx, keys, kv.ReadOptions{}, make([]kvrow.Row, 2)) })
+		c.expectCode(c.begin(1).Get(ctx, keys[:1], kv.ReadOptions{Lock: kv.LockWait}, make([]kvrow.Row, 1)), "58R01")
 		c.expectCode(<-retried, "58R01")
 	})
 }
@@ -44,10 +47,10 @@ func TestLockWaitDoesNotConsumeTheUnavailableTimeout(t *testing.T) {
 
 func TestGlobalCommitReportsLockTimeout(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		key := newKey(kv.UnleasedGlobal, "price")
+		key := newKey(kvkey.UnleasedGlobal, "price")
 		holder, writer := c.begin(1).put(key, 1), c.begin(2)
 		writer.BeginStatement(kv.StatementOptions{LockTimeout: time.Second})
-		c.expectCode(writer.Put(key, newRow(2), kv.AllColumns), "")
+		c.expectCode(writer.Put(key, newRow(2), kvrow.AllColumns), "")
 		c.expectCode(writer.tryCommit(), "55P03")
 		holder.commit()
 		time.Sleep(time.Second)
@@ -105,10 +108,10 @@ func TestOnlyTheLeaseWaitOfAFailedGlobalCommitConsumesTheUnavailableTimeout(t *t
 	for name, expectedCode := range map[string]string{"lease": "58R01", "lock": ""} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, nil, func(c *testCluster) {
-				price, log := newKey(kv.LeasedGlobal, "price"), c.logs[kv.GlobalGroup]
+				price, log := newKey(kvkey.LeasedGlobal, "price"), c.logs[clusterid.GlobalGroup]
 				c.begin(1).put(price, 1).commit()
 				time.Sleep(time.Second)
-				leader := kv.NodeID(log.leader.Load())
+				leader := clusterid.NodeID(log.leader.Load())
 				if name == "lease" {
 					log.setStalled(true, 5)
 				} else {
@@ -116,7 +119,7 @@ func TestOnlyTheLeaseWaitOfAFailedGlobalCommitConsumesTheUnavailableTimeout(t *t
 				}
 				writer := c.begin(4)
 				writer.BeginStatement(kv.StatementOptions{UnavailableTimeout: 1500 * time.Millisecond})
-				c.expectCode(writer.Put(price, newRow(2), kv.AllColumns), "")
+				c.expectCode(writer.Put(price, newRow(2), kvrow.AllColumns), "")
 				committed := startOperation(writer.tryCommit)
 				time.Sleep(1900 * time.Millisecond)
 				c.isolate(leader)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // No request fails during the statement's first wait, which is for a local commit that one of its groups has yet to log.
@@ -24,7 +25,7 @@ func TestUnavailableTimeoutCountsTheWaitForACommitInDoubt(t *testing.T) {
 
 		reader, start := c.begin(2), time.Now()
 		reader.options.UnavailableTimeout = timeout
-		rows, options := make([]kv.Row, 1), kv.ReadOptions{Columns: valueColumn.Set()}
+		rows, options := make([]kvrow.Row, 1), kv.ReadOptions{Columns: valueColumn.Set()}
 		c.expectCode(reader.runStatement(func() error {
 			if err := reader.Get(c.Context(), [][]byte{pending}, options, rows); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -44,7 +45,7 @@ func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
 }
 
 // awaitKey waits for the lock on key while the statement has no other, so that only earlier statements can cause a deadlock.
-func (t *transaction) awaitKey(ctx context.Context, group kv.GroupID, key []byte) error {
+func (t *transaction) awaitKey(ctx context.Context, group clusterid.GroupID, key []byte) error {
 	withdrawnAt := time.Now()
 	for deadlockCount := 0; ; deadlockCount++ {
 		isFinal := deadlockCount >= maxOutdatedDeadlocks && time.Since(withdrawnAt) >= maxWithdrawalDelay

@@ -3,7 +3,7 @@ package shipping
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/topology"
 )
 
@@ -15,12 +15,12 @@ const (
 )
 
 // Candidates lists possible sources. A subscriber prefers LocalRelays, then the leader, then Fallbacks.
-type Candidates struct{ LocalRelays, Fallbacks []kv.NodeID }
+type Candidates struct{ LocalRelays, Fallbacks []clusterid.NodeID }
 
 // RankCandidates derives Candidates from the topology. A replica prefers only relays that precede it in its region's
 // order, so the preferred subscriptions form no cycle. A witness prefers none: commits wait for it.
 func (s *Subscriber) RankCandidates(view *topology.Topology, placement *topology.Group) {
-	isGlobal := s.Group == kv.GlobalGroup
+	isGlobal := s.Group == clusterid.GlobalGroup
 	replicas := slices.Concat(placement.Voters, placement.ReadReplicas)
 	others := slices.Clone(placement.Standbys)
 	if isGlobal {
@@ -28,8 +28,8 @@ func (s *Subscriber) RankCandidates(view *topology.Topology, placement *topology
 			others = append(others, node.ID)
 		}
 	}
-	replicas = append(replicas, slices.DeleteFunc(others, func(node kv.NodeID) bool { return slices.Contains(replicas, node) })...)
-	var relays []kv.NodeID
+	replicas = append(replicas, slices.DeleteFunc(others, func(node clusterid.NodeID) bool { return slices.Contains(replicas, node) })...)
+	var relays []clusterid.NodeID
 	for _, node := range replicas {
 		if node == s.Node || s.IsWitness {
 			break
@@ -53,7 +53,7 @@ func (s *Subscriber) RankCandidates(view *topology.Topology, placement *topology
 // rankTreeRelays orders the replicas that precede one in its region. The replicas form a tree of pairs,
 // in which each pair feeds relayFanOut pairs. After its parents a replica prefers its nearest
 // predecessors, so that a stall of the whole log adds only a few subscriptions to any node.
-func rankTreeRelays(preceding []kv.NodeID) []kv.NodeID {
+func rankTreeRelays(preceding []clusterid.NodeID) []clusterid.NodeID {
 	pair := len(preceding) / RelaysPerRegion
 	if pair == 0 {
 		return preceding

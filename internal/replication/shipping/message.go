@@ -2,13 +2,13 @@ package shipping
 
 import (
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // Header is what a source knows of its group.
 type Header struct {
 	Closed     ClosedTimestamp
-	Leader     kv.NodeID
+	Leader     clusterid.NodeID
 	LeaderTerm uint64
 	// CommittedIndex is the last index that the source knows to be committed. It may not have that entry yet.
 	CommittedIndex uint64

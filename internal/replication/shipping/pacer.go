@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 // After a partition, all replicas of a region ask for their backlogs at once. At full speed those would queue
@@ -32,7 +32,7 @@ type Pacer struct {
 	Host Host
 	Feed *Feed
 
-	catchUps map[kv.NodeID]*catchUp
+	catchUps map[clusterid.NodeID]*catchUp
 }
 
 // catchUp paces the entries and snapshots that a group sends to one replica.
@@ -50,7 +50,7 @@ type catchUp struct {
 
 // RequestCredit returns how many bytes of backlog may be sent to node now, if it is positive. The caller
 // passes what it sends to SpendCredit.
-func (p *Pacer) RequestCredit(node kv.NodeID) int {
+func (p *Pacer) RequestCredit(node clusterid.NodeID) int {
 	if p.Host.IsInLocalRegion(node) {
 		return MaxBatchSize
 	}
@@ -62,7 +62,7 @@ func (p *Pacer) RequestCredit(node kv.NodeID) int {
 		}
 		c.clearAt.Store(int64(p.Host.GetTime()))
 		if p.catchUps == nil {
-			p.catchUps = map[kv.NodeID]*catchUp{}
+			p.catchUps = map[clusterid.NodeID]*catchUp{}
 		}
 		p.catchUps[node] = c
 	}
@@ -74,7 +74,7 @@ func (p *Pacer) RequestCredit(node kv.NodeID) int {
 }
 
 // SpendCredit records that byteCount bytes of backlog were sent to node.
-func (p *Pacer) SpendCredit(node kv.NodeID, byteCount int) {
+func (p *Pacer) SpendCredit(node clusterid.NodeID, byteCount int) {
 	if c := p.catchUps[node]; c != nil {
 		c.credit -= byteCount
 	}
@@ -102,7 +102,7 @@ func (p *Pacer) HandleTick() {
 	}
 }
 
-func (p *Pacer) adaptSurplus(node kv.NodeID, c *catchUp) {
+func (p *Pacer) adaptSurplus(node clusterid.NodeID, c *catchUp) {
 	now := p.Host.GetTime()
 	wasCongested := c.isCongested
 	// The probe that followed the last timely one is overdue.

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 // Publisher ships a replica's feed to its subscribers. The caller sets the exported fields before any call.
 type Publisher struct {
 	Host  Host
-	Group kv.GroupID
+	Group clusterid.GroupID
 	Feed  *Feed
 	Pacer *Pacer
 	// GetHeader returns the current state of the replica. Its closed timestamp has an index in Feed.
@@ -25,13 +25,13 @@ type Publisher struct {
 
 // cursor is a publisher's state about one subscriber.
 type cursor struct {
-	node              kv.NodeID
+	node              clusterid.NodeID
 	isWitness         bool
 	expiresAt         time.Duration
 	acknowledgedIndex uint64
 	sentIndex         uint64
 	sentClosed        hlc.Timestamp
-	sentLeader        kv.NodeID
+	sentLeader        clusterid.NodeID
 	// readUntil follows a report of fresh reads on the subscriber or on a replica that it feeds.
 	readUntil time.Duration
 	// shippedAt is when Ship last served it.
@@ -47,7 +47,7 @@ type cursor struct {
 const ReaderRetention = 2 * RenewalInterval
 
 // HandleSubscription applies request to the cursor of its sender.
-func (p *Publisher) HandleSubscription(from kv.NodeID, request *Subscription) {
+func (p *Publisher) HandleSubscription(from clusterid.NodeID, request *Subscription) {
 	isSender := func(c *cursor) bool { return c.node == from && c.isWitness == request.IsForWitness }
 	if request.Action != ActionRenew {
 		p.cursors = slices.DeleteFunc(p.cursors, isSender)
@@ -80,12 +80,12 @@ func (p *Publisher) ExpireSubscribers() {
 func (p *Publisher) DropSubscribers() { p.cursors = nil }
 
 // RetainSubscribers ends the subscriptions of the nodes for which isRetained is false.
-func (p *Publisher) RetainSubscribers(isRetained func(kv.NodeID) bool) {
+func (p *Publisher) RetainSubscribers(isRetained func(clusterid.NodeID) bool) {
 	p.cursors = slices.DeleteFunc(p.cursors, func(c *cursor) bool { return !isRetained(c.node) })
 }
 
 // ListSubscribers may repeat a node.
-func (p *Publisher) ListSubscribers() (nodes []kv.NodeID) {
+func (p *Publisher) ListSubscribers() (nodes []clusterid.NodeID) {
 	for _, c := range p.cursors {
 		nodes = append(nodes, c.node)
 	}

@@ -17,7 +17,7 @@ package shipping
 import (
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -39,12 +39,12 @@ type Host interface {
 	GetTime() time.Duration
 	// GetNextTick returns the node's first tick of interval that is later than after.
 	GetNextTick(after, interval time.Duration) time.Duration
-	IsInLocalRegion(kv.NodeID) bool
-	SendShipment(to kv.NodeID, group kv.GroupID, outgoing Shipment)
-	SendSubscription(to kv.NodeID, group kv.GroupID, request Subscription)
+	IsInLocalRegion(clusterid.NodeID) bool
+	SendShipment(to clusterid.NodeID, group clusterid.GroupID, outgoing Shipment)
+	SendSubscription(to clusterid.NodeID, group clusterid.GroupID, request Subscription)
 
 	// These are methods of transport.Transport.
-	IsReachable(kv.NodeID) bool
-	RoundTrip(kv.NodeID) time.Duration
-	ProbeQueueDelay(node kv.NodeID, report func(delay time.Duration))
+	IsReachable(clusterid.NodeID) bool
+	RoundTrip(clusterid.NodeID) time.Duration
+	ProbeQueueDelay(node clusterid.NodeID, report func(delay time.Duration))
 }

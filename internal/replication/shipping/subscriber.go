@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 // any call, and may replace Candidates later.
 type Subscriber struct {
 	Host      Host
-	Node      kv.NodeID
-	Group     kv.GroupID
+	Node      clusterid.NodeID
+	Group     clusterid.GroupID
 	IsWitness bool
 	Candidates
 	// GetLastIndex returns the end of the owner's log.
@@ -33,7 +33,7 @@ type Subscriber struct {
 
 // source is a subscriber's state about one of its subscriptions.
 type source struct {
-	node kv.NodeID
+	node clusterid.NodeID
 	// The source has stalled if it ships no entry and no timestamp above reportedClosed by stallsAt.
 	reportedClosed hlc.Timestamp
 	stallsAt       time.Duration
@@ -49,7 +49,7 @@ type source struct {
 type Demand struct {
 	// PathCount is the number of working subscriptions.
 	PathCount int
-	Leader    kv.NodeID
+	Leader    clusterid.NodeID
 	// ExcludesLeader is set if the leader already sends Raft appends.
 	ExcludesLeader bool
 	IsRenewalDue   bool
@@ -91,7 +91,7 @@ func (s *Subscriber) ScheduleRewind() {
 func (s *Subscriber) DropSources() { s.sources = nil }
 
 // ListSources returns the nodes with a subscription.
-func (s *Subscriber) ListSources() (nodes []kv.NodeID) {
+func (s *Subscriber) ListSources() (nodes []clusterid.NodeID) {
 	for _, current := range s.sources {
 		nodes = append(nodes, current.node)
 	}
@@ -104,7 +104,7 @@ func (s *Subscriber) HasWorkingSource() bool {
 }
 
 // FindWorkingRelay returns the preferred relay in this region that is delivering, or zero.
-func (s *Subscriber) FindWorkingRelay() kv.NodeID {
+func (s *Subscriber) FindWorkingRelay() clusterid.NodeID {
 	for _, node := range s.LocalRelays {
 		if relay := s.findSource(node); relay != nil && relay.hasDelivered && !s.hasStalled(relay) {
 			return node
@@ -115,11 +115,11 @@ func (s *Subscriber) FindWorkingRelay() kv.NodeID {
 
 func (s *Subscriber) hasStalled(current *source) bool { return s.Host.GetTime() >= current.stallsAt }
 
-func (s *Subscriber) getStallDeadline(node kv.NodeID) time.Duration {
+func (s *Subscriber) getStallDeadline(node clusterid.NodeID) time.Duration {
 	return s.Host.GetTime() + StallTimeout + s.Host.RoundTrip(node)
 }
 
-func (s *Subscriber) findSource(node kv.NodeID) *source {
+func (s *Subscriber) findSource(node clusterid.NodeID) *source {
 	for _, current := range s.sources {
 		if current.node == node {
 			return current
@@ -128,7 +128,7 @@ func (s *Subscriber) findSource(node kv.NodeID) *source {
 	return nil
 }
 
-func (s *Subscriber) canSubscribeTo(node kv.NodeID, demand Demand) bool {
+func (s *Subscriber) canSubscribeTo(node clusterid.NodeID, demand Demand) bool {
 	isExcluded := node == demand.Leader && demand.ExcludesLeader
 	return node != 0 && node != s.Node && !isExcluded && s.Host.IsReachable(node)
 }
@@ -141,7 +141,7 @@ func (s *Subscriber) chooseSources(demand Demand) (isComplete bool) {
 		current.isChosen = false
 	}
 	isComplete = true
-	for tier, candidates := range [...][]kv.NodeID{s.LocalRelays, {demand.Leader}, s.Fallbacks} {
+	for tier, candidates := range [...][]clusterid.NodeID{s.LocalRelays, {demand.Leader}, s.Fallbacks} {
 		stalledCount := 0 // a few stalled relays must not keep the subscriber from the leader
 		for _, node := range candidates {
 			if stalledCount == maxStalledRelays {
@@ -181,7 +181,7 @@ func (s *Subscriber) sendSubscription(to *source, action Action) {
 
 // RecordShipment acknowledges incoming, or rewinds its source. lastIndex was the end of the owner's log when incoming
 // arrived. It reports whether a current source has dropped the entry after lastIndex.
-func (s *Subscriber) RecordShipment(from kv.NodeID, incoming *Shipment, lastIndex uint64) (isNextEntryDropped bool) {
+func (s *Subscriber) RecordShipment(from clusterid.NodeID, incoming *Shipment, lastIndex uint64) (isNextEntryDropped bool) {
 	switch sender := s.findSource(from); {
 	case sender == nil:
 	case incoming.IsTrimmed() && incoming.PreviousIndex >= lastIndex:

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -43,7 +43,7 @@ func (s *Store) enforceQuota(quotaBytes int) {
 	sizes, totalBytes := map[*groupLog]int{}, 0
 	mayBeFull := s.sumSizes() > 2*quotaBytes
 	for group, log := range s.logs {
-		if log.isFull = false; mayBeFull && group != kv.GlobalGroup && !log.isFenced {
+		if log.isFull = false; mayBeFull && group != clusterid.GlobalGroup && !log.isFenced {
 			sizes[log] = log.sumSizesAfter(log.newestCheckpoint)
 			totalBytes += sizes[log]
 		}

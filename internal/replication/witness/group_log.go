@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
 
@@ -46,7 +46,7 @@ func getLastRange(ranges []Range) Range {
 
 // Progress is the synced end of a group's log.
 type Progress struct {
-	Group     kv.GroupID
+	Group     clusterid.GroupID
 	LastIndex uint64
 	// CommittedTerm is the highest Update.CommittedTerm.
 	CommittedTerm uint64

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
 
@@ -16,7 +16,7 @@ var ErrNotRetained = errors.New("the witness does not have the entry")
 
 // Read returns consecutive synced entries of group from firstIndex: at least one, and about maxBytes unless their
 // range ends first. An entry without data is nil. The timestamp, unless zero, is closed at the last entry.
-func (s *Store) Read(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, hlc.Timestamp, error) {
+func (s *Store) Read(group clusterid.GroupID, firstIndex uint64, maxBytes int) ([][]byte, hlc.Timestamp, error) {
 	batches := s.listBatches(group, firstIndex, maxBytes)
 	for len(batches) > 0 {
 		entries, closed, err := s.readEntries(batches, firstIndex)
@@ -32,7 +32,7 @@ func (s *Store) Read(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byt
 	return nil, 0, fmt.Errorf("%w: index %d of group %d", ErrNotRetained, firstIndex, group)
 }
 
-func (s *Store) listBatches(group kv.GroupID, firstIndex uint64, maxBytes int) (batches []batch) {
+func (s *Store) listBatches(group clusterid.GroupID, firstIndex uint64, maxBytes int) (batches []batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	log := s.logs[group]

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
 
@@ -19,7 +19,7 @@ const (
 )
 
 type entriesRecord struct {
-	group         kv.GroupID
+	group         clusterid.GroupID
 	previousIndex uint64
 	entries       [][]byte
 	// closed is Range.Closed as of the last of entries.
@@ -37,7 +37,7 @@ func (r *entriesRecord) getLastIndex() uint64 { return r.previousIndex + uint64(
 
 // stateRecord without ranges deletes the group's earlier records.
 type stateRecord struct {
-	group         kv.GroupID
+	group         clusterid.GroupID
 	leaderTerm    uint64
 	committedTerm uint64
 	ranges        []Range

@@ -18,8 +18,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
 
@@ -42,14 +42,14 @@ type Store struct {
 	wake    *eventloop.Signal
 
 	mu         sync.Mutex
-	logs       map[kv.GroupID]*groupLog
+	logs       map[clusterid.GroupID]*groupLog
 	quotaBytes int // zero until the first Compact
 	writer
 }
 
 // Open recovers the store. It returns an error that wraps wal.ErrCorrupt if synced records are damaged.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, wake: eventloop.NewSignal(), logs: map[kv.GroupID]*groupLog{}}
+	s := &Store{options: options, wake: eventloop.NewSignal(), logs: map[clusterid.GroupID]*groupLog{}}
 	var err error
 	if s.file, err = wal.Open(options.Log, s.replayFrame); err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func Open(options Options) (*Store, error) {
 // Close releases the files, once RunWriter and Compact have returned.
 func (s *Store) Close() error { return s.file.Close() }
 
-func (s *Store) getOrCreateLog(group kv.GroupID) *groupLog {
+func (s *Store) getOrCreateLog(group clusterid.GroupID) *groupLog {
 	log := s.logs[group]
 	if log == nil {
 		log = &groupLog{accepted: stateRecord{group: group}}
@@ -89,7 +89,7 @@ type Update struct {
 }
 
 // Append queues update for the next sync. It reports false if the log is fenced or full, or the disk is too far behind.
-func (s *Store) Append(group kv.GroupID, update Update) (isAccepted bool) {
+func (s *Store) Append(group clusterid.GroupID, update Update) (isAccepted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	log := s.getOrCreateLog(group)
@@ -121,7 +121,7 @@ func (s *Store) Append(group kv.GroupID, update Update) (isAccepted bool) {
 }
 
 // GetAcceptedRange returns the last range of group, including what is not yet synced, or the zero value.
-func (s *Store) GetAcceptedRange(group kv.GroupID) Range {
+func (s *Store) GetAcceptedRange(group clusterid.GroupID) Range {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if log := s.logs[group]; log != nil {
@@ -131,7 +131,7 @@ func (s *Store) GetAcceptedRange(group kv.GroupID) Range {
 }
 
 // IsFull returns LogState.IsFull of group.
-func (s *Store) IsFull(group kv.GroupID) bool {
+func (s *Store) IsFull(group clusterid.GroupID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	log := s.logs[group]
@@ -139,7 +139,7 @@ func (s *Store) IsFull(group kv.GroupID) bool {
 }
 
 // GetProgress returns the synced end of the log of group.
-func (s *Store) GetProgress(group kv.GroupID) Progress {
+func (s *Store) GetProgress(group clusterid.GroupID) Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if log := s.logs[group]; log != nil {
@@ -150,7 +150,7 @@ func (s *Store) GetProgress(group kv.GroupID) Progress {
 
 // SetCheckpoints takes the durable checkpoint index of every standby of group, with zero for an unknown one. It
 // releases the entries that all of them cover, and marks the ranges that continue one as contiguous.
-func (s *Store) SetCheckpoints(group kv.GroupID, indexes ...uint64) {
+func (s *Store) SetCheckpoints(group clusterid.GroupID, indexes ...uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	log := s.logs[group]
@@ -172,7 +172,7 @@ func (s *Store) SetCheckpoints(group kv.GroupID, indexes ...uint64) {
 }
 
 // Fence makes the log of group immutable until Drop or a restart.
-func (s *Store) Fence(group kv.GroupID) {
+func (s *Store) Fence(group clusterid.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getOrCreateLog(group).isFenced = true
@@ -180,7 +180,7 @@ func (s *Store) Fence(group kv.GroupID) {
 }
 
 // Drop deletes the log of group, durably with the next sync.
-func (s *Store) Drop(group kv.GroupID) {
+func (s *Store) Drop(group clusterid.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.logs[group] != nil {
@@ -192,11 +192,11 @@ func (s *Store) Drop(group kv.GroupID) {
 }
 
 // Describe returns the state of every log.
-func (s *Store) Describe() map[kv.GroupID]LogState {
+func (s *Store) Describe() map[clusterid.GroupID]LogState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	totalBytes := s.sumSizes()
-	states := make(map[kv.GroupID]LogState, len(s.logs))
+	states := make(map[clusterid.GroupID]LogState, len(s.logs))
 	for group, log := range s.logs {
 		states[group] = LogState{
 			Ranges: log.synced.clone().ranges, LeaderTerm: log.synced.leaderTerm, SizeBytes: log.sizeBytes,

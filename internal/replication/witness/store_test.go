@@ -11,16 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 	"regionsql/internal/testutil"
 )
 
 const (
-	testSegmentSize            = 8 << 10
-	idleGroup       kv.GroupID = 2
-	busyGroup       kv.GroupID = 3
+	testSegmentSize                   = 8 << 10
+	idleGroup       clusterid.GroupID = 2
+	busyGroup       clusterid.GroupID = 3
 )
 
 type testStore struct {
@@ -59,7 +59,7 @@ func (s *testStore) cutPower(random *rand.Rand) {
 }
 
 // buildEntry makes every seventh entry nil.
-func buildEntry(group kv.GroupID, index uint64) []byte {
+func buildEntry(group clusterid.GroupID, index uint64) []byte {
 	if index%7 == 0 {
 		return nil
 	}
@@ -67,7 +67,7 @@ func buildEntry(group kv.GroupID, index uint64) []byte {
 }
 
 // appendEntries closes the timestamp that equals the last index.
-func (s *testStore) appendEntries(group kv.GroupID, previousIndex, count uint64) {
+func (s *testStore) appendEntries(group clusterid.GroupID, previousIndex, count uint64) {
 	update := Update{PreviousIndex: previousIndex, Closed: hlc.Timestamp(previousIndex + count)}
 	for i := range count {
 		update.Entries = append(update.Entries, buildEntry(group, previousIndex+1+i))
@@ -113,9 +113,9 @@ func TestSyncedEntriesSurviveCompactionAndPowerLoss(t *testing.T) {
 	for seed := range uint64(20) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), openTestStore(t)
 		// required holds the synced indexes that no checkpoint has covered.
-		required := map[kv.GroupID][]uint64{}
+		required := map[clusterid.GroupID][]uint64{}
 		for range 400 {
-			group := kv.GroupID(2 + random.IntN(3))
+			group := clusterid.GroupID(2 + random.IntN(3))
 			lastIndex := s.GetAcceptedRange(group).LastIndex
 			switch operation := random.IntN(40); {
 			case operation < 15:
@@ -232,7 +232,7 @@ func FuzzReplay(f *testing.F) {
 	seed := codec.Append([]byte{kindEntries}, &entriesRecord{group: 2, entries: [][]byte{nil, []byte("entry")}})
 	f.Add(codec.Append(append(seed, kindState), &stateRecord{group: 2, ranges: []Range{{1, 2, 3, true}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		s := &Store{logs: map[kv.GroupID]*groupLog{}}
+		s := &Store{logs: map[clusterid.GroupID]*groupLog{}}
 		err := s.replayFrame(wal.Position{}, frame)
 		if err == nil {
 			err = s.finishReplay()

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
@@ -60,7 +61,7 @@ type Options struct {
 	Export          string
 	ToleratedLosses *int
 	// Configure, if not nil, adjusts the configuration of each start of a node.
-	Configure func(kv.NodeID, *server.Config)
+	Configure func(clusterid.NodeID, *server.Config)
 }
 
 // Cluster is a running cluster. GetServer, Dial and TryConnect are safe for concurrent use; the other
@@ -71,7 +72,7 @@ type Cluster struct {
 	t       testing.TB
 	random  *rand.Rand
 	nodes   []*node
-	servers sync.Map // The running servers by kv.NodeID.
+	servers sync.Map // The running servers by clusterid.NodeID.
 }
 
 type node struct {
@@ -127,7 +128,7 @@ func (c *Cluster) GetInitConfig() server.InitConfig {
 }
 
 // GetHost returns the memnet host of a node.
-func GetHost(id kv.NodeID) string { return fmt.Sprintf("node%d", id) }
+func GetHost(id clusterid.NodeID) string { return fmt.Sprintf("node%d", id) }
 
 func (c *Cluster) listAddresses() (addresses []string) {
 	for _, id := range c.ListNodes() {
@@ -137,17 +138,17 @@ func (c *Cluster) listAddresses() (addresses []string) {
 }
 
 // ListNodes returns the nodes of regions, or all nodes if none is given.
-func (c *Cluster) ListNodes(regions ...string) (ids []kv.NodeID) {
+func (c *Cluster) ListNodes(regions ...string) (ids []clusterid.NodeID) {
 	for i, node := range c.nodes {
 		if len(regions) == 0 || slices.Contains(regions, node.region) {
-			ids = append(ids, kv.NodeID(i+1))
+			ids = append(ids, clusterid.NodeID(i+1))
 		}
 	}
 	return ids
 }
 
-func (c *Cluster) createNode(region string) kv.NodeID {
-	id := kv.NodeID(len(c.nodes) + 1)
+func (c *Cluster) createNode(region string) clusterid.NodeID {
+	id := clusterid.NodeID(len(c.nodes) + 1)
 	for _, other := range c.ListNodes() {
 		roundTrip := c.RoundTrip
 		if otherRegion := c.nodes[other-1].region; otherRegion == region {
@@ -165,7 +166,7 @@ func (c *Cluster) createNode(region string) kv.NodeID {
 }
 
 // StartNode starts a new node in region. It does not wait.
-func (c *Cluster) StartNode(region string) kv.NodeID {
+func (c *Cluster) StartNode(region string) clusterid.NodeID {
 	c.t.Helper()
 	id := c.createNode(region)
 	c.Restart(id)
@@ -173,7 +174,7 @@ func (c *Cluster) StartNode(region string) kv.NodeID {
 }
 
 // AddNode starts a new node in region and waits until it is ready.
-func (c *Cluster) AddNode(region string) kv.NodeID {
+func (c *Cluster) AddNode(region string) clusterid.NodeID {
 	c.t.Helper()
 	id := c.StartNode(region)
 	c.WaitUntilReady(id)
@@ -181,7 +182,7 @@ func (c *Cluster) AddNode(region string) kv.NodeID {
 }
 
 // Restart starts nodes from their disks, after killing those that are running. It does not wait.
-func (c *Cluster) Restart(ids ...kv.NodeID) {
+func (c *Cluster) Restart(ids ...clusterid.NodeID) {
 	c.t.Helper()
 	c.Kill(ids...)
 	for _, id := range ids {
@@ -193,7 +194,7 @@ func (c *Cluster) Restart(ids ...kv.NodeID) {
 	}
 }
 
-func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
+func (c *Cluster) buildConfig(id clusterid.NodeID) server.Config {
 	node, host := c.nodes[id-1], GetHost(id)
 	config := server.Config{
 		DataDirectory: DataDirectory, Region: node.region, Zone: node.zone,
@@ -217,7 +218,7 @@ func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
 }
 
 // WaitUntilReady fails the test unless the nodes become ready.
-func (c *Cluster) WaitUntilReady(ids ...kv.NodeID) {
+func (c *Cluster) WaitUntilReady(ids ...clusterid.NodeID) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
 	defer cancel()
@@ -229,14 +230,14 @@ func (c *Cluster) WaitUntilReady(ids ...kv.NodeID) {
 }
 
 // GetServer returns the server of a node, or nil while it is killed.
-func (c *Cluster) GetServer(id kv.NodeID) *server.Server {
+func (c *Cluster) GetServer(id clusterid.NodeID) *server.Server {
 	value, _ := c.servers.Load(id)
 	running, _ := value.(*server.Server)
 	return running
 }
 
 // GetStore returns the gateway of a ready node.
-func (c *Cluster) GetStore(id kv.NodeID) kv.Store { return c.GetServer(id).Store() }
+func (c *Cluster) GetStore(id clusterid.NodeID) kv.Store { return c.GetServer(id).Store() }
 
 // Dial connects from ClientHost. It suits pgx and net/http.
 func (c *Cluster) Dial(ctx context.Context, _, address string) (net.Conn, error) {
@@ -244,12 +245,12 @@ func (c *Cluster) Dial(ctx context.Context, _, address string) (net.Conn, error)
 }
 
 // TryConnect opens a SQL connection to a node as root.
-func (c *Cluster) TryConnect(ctx context.Context, id kv.NodeID) (*pgx.Conn, error) {
+func (c *Cluster) TryConnect(ctx context.Context, id clusterid.NodeID) (*pgx.Conn, error) {
 	return c.TryConnectAs(ctx, id, "root", RootPassword)
 }
 
 // TryConnectAs opens a SQL connection to a node as user.
-func (c *Cluster) TryConnectAs(ctx context.Context, id kv.NodeID, user, password string) (*pgx.Conn, error) {
+func (c *Cluster) TryConnectAs(ctx context.Context, id clusterid.NodeID, user, password string) (*pgx.Conn, error) {
 	config, err := c.buildClientConfig(id, user, password)
 	if err != nil {
 		return nil, err
@@ -257,7 +258,7 @@ func (c *Cluster) TryConnectAs(ctx context.Context, id kv.NodeID, user, password
 	return pgx.ConnectConfig(ctx, config)
 }
 
-func (c *Cluster) buildClientConfig(id kv.NodeID, user, password string) (*pgx.ConnConfig, error) {
+func (c *Cluster) buildClientConfig(id clusterid.NodeID, user, password string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(fmt.Sprintf("postgres://%s:%s@%s:5432/defaultdb?sslmode=disable",
 		user, password, GetHost(id)))
 	if err != nil {
@@ -269,7 +270,7 @@ func (c *Cluster) buildClientConfig(id kv.NodeID, user, password string) (*pgx.C
 }
 
 // Connect is TryConnect for a connection that must succeed and is closed when the test ends.
-func (c *Cluster) Connect(id kv.NodeID) *pgx.Conn {
+func (c *Cluster) Connect(id clusterid.NodeID) *pgx.Conn {
 	c.t.Helper()
 	connection, err := c.TryConnect(c.t.Context(), id)
 	if err != nil {

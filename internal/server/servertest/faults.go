@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
 )
@@ -18,7 +18,7 @@ const pollInterval = 100 * time.Millisecond
 
 // Kill stops nodes as a power loss does: their unsynced writes are lost. It fails the test if a
 // node had stopped by itself, unless it was decommissioned.
-func (c *Cluster) Kill(ids ...kv.NodeID) {
+func (c *Cluster) Kill(ids ...clusterid.NodeID) {
 	c.t.Helper()
 	for _, id := range ids {
 		if err := c.KillAndGetError(id); err != nil && !errors.Is(err, server.ErrDecommissioned) {
@@ -28,7 +28,7 @@ func (c *Cluster) Kill(ids ...kv.NodeID) {
 }
 
 // KillAndGetError is Kill for a node that is expected to have stopped. It returns the reason.
-func (c *Cluster) KillAndGetError(id kv.NodeID) error {
+func (c *Cluster) KillAndGetError(id clusterid.NodeID) error {
 	running := c.GetServer(id)
 	if running == nil {
 		return nil
@@ -40,19 +40,19 @@ func (c *Cluster) KillAndGetError(id kv.NodeID) error {
 }
 
 // CopyDisk returns a copy of what a node has synced.
-func (c *Cluster) CopyDisk(id kv.NodeID) *vfs.MemFS {
+func (c *Cluster) CopyDisk(id clusterid.NodeID) *vfs.MemFS {
 	return c.nodes[id-1].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
 // ReplaceDisk kills a node and sets the disk of its next start.
-func (c *Cluster) ReplaceDisk(id kv.NodeID, disk *vfs.MemFS) {
+func (c *Cluster) ReplaceDisk(id clusterid.NodeID, disk *vfs.MemFS) {
 	c.t.Helper()
 	c.Kill(id)
 	c.nodes[id-1].disk = disk
 }
 
 // Reboot is Restart with the loss of the markers in shared memory.
-func (c *Cluster) Reboot(ids ...kv.NodeID) {
+func (c *Cluster) Reboot(ids ...clusterid.NodeID) {
 	c.t.Helper()
 	c.Kill(ids...)
 	for _, id := range ids {
@@ -63,7 +63,7 @@ func (c *Cluster) Reboot(ids ...kv.NodeID) {
 }
 
 // SnapshotMachine returns a function that kills a node, and restores its disk and its log marker.
-func (c *Cluster) SnapshotMachine(id kv.NodeID) (restoreMachine func()) {
+func (c *Cluster) SnapshotMachine(id clusterid.NodeID) (restoreMachine func()) {
 	var marker replication.LogMarker
 	marker.CopyFrom(&c.nodes[id-1].marker)
 	disk := c.CopyDisk(id)
@@ -88,10 +88,10 @@ func WriteFile(t testing.TB, disk *vfs.MemFS, name string, data []byte) {
 }
 
 // Wipe kills a node and empties its disk.
-func (c *Cluster) Wipe(id kv.NodeID) { c.ReplaceDisk(id, vfs.NewCrashableMem()) }
+func (c *Cluster) Wipe(id clusterid.NodeID) { c.ReplaceDisk(id, vfs.NewCrashableMem()) }
 
 // Isolate cuts nodes off from all other nodes, but not from clients, until Network.Heal.
-func (c *Cluster) Isolate(ids ...kv.NodeID) {
+func (c *Cluster) Isolate(ids ...clusterid.NodeID) {
 	for _, inside := range ids {
 		for _, outside := range c.ListNodes() {
 			if !slices.Contains(ids, outside) {

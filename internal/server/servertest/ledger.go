@@ -15,7 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 )
 
 const (
@@ -97,7 +97,7 @@ func (l *Ledger) GetStats() LedgerStats {
 
 // StopAndCheck stops the clients and compares the tables, as each of nodes reads them, with the
 // outcomes that the clients saw.
-func (l *Ledger) StopAndCheck(nodes ...kv.NodeID) LedgerStats {
+func (l *Ledger) StopAndCheck(nodes ...clusterid.NodeID) LedgerStats {
 	t := l.cluster.t
 	t.Helper()
 	l.stop()
@@ -125,7 +125,7 @@ func (l *Ledger) StopAndCheck(nodes ...kv.NodeID) LedgerStats {
 
 type ledgerClient struct {
 	*Ledger
-	node       kv.NodeID
+	node       clusterid.NodeID
 	region     string
 	random     *rand.Rand
 	connection *pgx.Conn

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql"
 )
 
@@ -32,7 +32,7 @@ type RecoverOptions struct {
 
 // Recover does what regionsql region recover does through a node, and returns its output. It is safe for
 // concurrent use.
-func (c *Cluster) Recover(ctx context.Context, id kv.NodeID, options RecoverOptions) (string, error) {
+func (c *Cluster) Recover(ctx context.Context, id clusterid.NodeID, options RecoverOptions) (string, error) {
 	if options.User == "" {
 		options.User, options.Password = "root", RootPassword
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
-	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql/builtin"
@@ -55,14 +55,14 @@ func newInteger[T ~int | ~int64 | ~uint32 | ~uint64](value T) types.Value {
 }
 
 // newNodeID returns NULL for no node.
-func newNodeID(node kv.NodeID) types.Value {
+func newNodeID(node clusterid.NodeID) types.Value {
 	if node == 0 {
 		return types.Null
 	}
 	return newInteger(node)
 }
 
-func newNodeList(nodes []kv.NodeID) types.Value {
+func newNodeList(nodes []clusterid.NodeID) types.Value {
 	elements := make([]types.Value, len(nodes))
 	for i, node := range nodes {
 		elements[i] = newNodeID(node)
@@ -148,7 +148,7 @@ func listWitnesses(c *exec.Context) (rows [][]types.Value, err error) {
 }
 
 // describeLocation returns the columns group_id, home_region, node_id and region.
-func describeLocation(view *topology.Topology, group *topology.Group, node kv.NodeID) []types.Value {
+func describeLocation(view *topology.Topology, group *topology.Group, node clusterid.NodeID) []types.Value {
 	return []types.Value{
 		newInteger(group.ID), types.NewString(view.GetRegionName(group.Partition.Home)),
 		newNodeID(node), types.NewString(view.GetRegionName(view.Nodes[node].Region)),
@@ -188,15 +188,15 @@ func newStateSetter(state topology.NodeState) builtin.EvalFunc {
 		switch {
 		case id <= 0:
 			return types.Null, pgerror.New(pgerrcode.InvalidParameterValue, "node id %d is not positive", id)
-		case kv.NodeID(id) == controller.Host.Node:
+		case clusterid.NodeID(id) == controller.Host.Node:
 			return types.Null, pgerror.New(pgerrcode.ObjectInUse,
 				"this connection is to node %d; connect to another node", id)
 		}
 		isForced := len(arguments) > 1 && arguments[1].Bool()
 		if state == topology.Draining && !isForced {
-			check := func() error { return getMonitor(c).CheckStoppable(c.Ctx, kv.NodeID(id)) }
-			return types.NewString(""), controller.SetNodeStateIfAllowed(c.Ctx, kv.NodeID(id), state, check)
+			check := func() error { return getMonitor(c).CheckStoppable(c.Ctx, clusterid.NodeID(id)) }
+			return types.NewString(""), controller.SetNodeStateIfAllowed(c.Ctx, clusterid.NodeID(id), state, check)
 		}
-		return types.NewString(""), controller.SetNodeState(c.Ctx, kv.NodeID(id), state)
+		return types.NewString(""), controller.SetNodeState(c.Ctx, clusterid.NodeID(id), state)
 	}
 }

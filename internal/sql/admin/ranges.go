@@ -7,7 +7,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
@@ -56,11 +58,11 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 
 func appendRangeRows(
 	ctx context.Context, rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index,
-	home kv.RegionID, hidesBounds bool,
+	home clusterid.RegionID, hidesBounds bool,
 ) ([][]types.Value, error) {
 	controller, relation := getController(c), index.Layout.Table
-	ranges, err := controller.ListRanges(ctx, kv.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
-	view, leaders := controller.Registry.Get(), map[kv.GroupID]kv.NodeID{}
+	ranges, err := controller.ListRanges(ctx, kvkey.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
+	view, leaders := controller.Registry.Get(), map[clusterid.GroupID]clusterid.NodeID{}
 	for _, listed := range ranges {
 		group, target := view.Groups[listed.Group], types.Null
 		if _, isKnown := leaders[group.ID]; !isKnown {
@@ -84,7 +86,7 @@ func appendRangeRows(
 
 // formatBound prints the values of a routing key, or returns NULL for either end of the keyspace.
 func formatBound(c *builtin.Context, index *table.Index, routingKey []byte, isHidden bool) types.Value {
-	remainder := routingKey[kv.KeyspacePrefixLength:]
+	remainder := routingKey[kvkey.KeyspacePrefixLength:]
 	if len(remainder) == 0 || remainder[0] == 0xFF {
 		return types.Null
 	} else if isHidden {
@@ -109,7 +111,7 @@ func moveRange(c *builtin.Context, arguments []types.Value) (types.Value, error)
 	if err != nil {
 		return types.Null, err
 	}
-	if kv.GetPartition(routingKey).Home == kv.GlobalHome {
+	if kvkey.GetPartition(routingKey).Home == clusterid.GlobalHome {
 		return types.Null, pgerror.Unsupported("moving a range of a global table")
 	}
 	target, err := getController(c).MoveRange(c.Ctx, routingKey)
@@ -142,7 +144,7 @@ func buildRoutingKey(c *builtin.Context, arguments []types.Value) ([]byte, error
 		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `too many values for the primary key of table "%s"`,
 			relation.Name)
 	}
-	routingKey := kv.AppendRoutingKey(nil, primary.AppendPrefix(nil, home))
+	routingKey := kvkey.AppendRoutingKey(nil, primary.AppendPrefix(nil, home))
 	for i, column := range primary.KeyColumns[:len(values)] {
 		value, err := types.ParseText(&c.Env, column.Type, values[i].Text())
 		if err != nil {

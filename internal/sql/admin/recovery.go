@@ -13,7 +13,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
@@ -44,7 +45,7 @@ type Recovery struct {
 	// Session is sql.RecoveryRequest.Session.
 	Session *exec.Context
 
-	region  kv.RegionID
+	region  clusterid.RegionID
 	catalog *schema.Catalog
 	layouts []*table.Layout
 	backup  *backup.RegionSource
@@ -156,7 +157,7 @@ func (r *Recovery) findTableRefusal(plan *recovery.RegionPlan, layout *table.Lay
 func (r *Recovery) listParts(plan *recovery.RegionPlan, indexes ...*table.Index) []recovery.Part {
 	return slices.DeleteFunc(slices.Clone(plan.Parts), func(part recovery.Part) bool {
 		return !slices.ContainsFunc(indexes, func(index *table.Index) bool {
-			_, hasRows := kv.GetIndexSpan(index.AppendPrefix(nil, r.region), part.Span)
+			_, hasRows := kvkey.GetIndexSpan(index.AppendPrefix(nil, r.region), part.Span)
 			return hasRows
 		})
 	})
@@ -240,9 +241,9 @@ func (r *Recovery) prepareSchema(ctx context.Context, editor *ddl.RegionEditor, 
 
 // listRegionsToCheck returns r.region if isRequested is set or it awaits a repair. Once no region is lost, it adds those
 // whose repair was deferred.
-func (r *Recovery) listRegionsToCheck(ctx context.Context, isRequested bool) (regions []kv.RegionID, _ error) {
+func (r *Recovery) listRegionsToCheck(ctx context.Context, isRequested bool) (regions []clusterid.RegionID, _ error) {
 	all := r.Service.Registry.Get().ListRegions()
-	var deferred []kv.RegionID
+	var deferred []clusterid.RegionID
 	for _, region := range all {
 		switch isUnrepaired := awaitsRepair(r.catalog, region); {
 		case region == r.region && (isRequested || isUnrepaired):
@@ -259,13 +260,13 @@ func (r *Recovery) listRegionsToCheck(ctx context.Context, isRequested bool) (re
 	return append(regions, deferred...), nil
 }
 
-func awaitsRepair(catalog *schema.Catalog, region kv.RegionID) bool {
+func awaitsRepair(catalog *schema.Catalog, region clusterid.RegionID) bool {
 	return slices.ContainsFunc(catalog.ListBaseTables(), func(relation *schema.Table) bool {
 		return slices.Contains(relation.Damage.UnrepairedHomes, region)
 	})
 }
 
-func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) error {
+func (r *Recovery) checkIntegrity(ctx context.Context, regions ...clusterid.RegionID) error {
 	var editors []*ddl.RegionEditor
 	for _, region := range regions {
 		editors = append(editors, ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), region))
@@ -275,7 +276,7 @@ func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) e
 		return err
 	}
 	led, listErr := r.Service.ListLedRegions(ctx)
-	isLost := func(region kv.RegionID) bool { return !slices.Contains(led, region) }
+	isLost := func(region clusterid.RegionID) bool { return !slices.Contains(led, region) }
 	if listErr != nil || slices.ContainsFunc(regions, isLost) ||
 		!slices.ContainsFunc(r.Service.Registry.Get().ListRegions(), isLost) {
 		return err

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
@@ -61,7 +62,7 @@ func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, imp
 		}
 		if saved := r.backup.Catalog.GetTable(layout.Table.OID); saved != nil && r.backup.HasTable(layout) {
 			// A backup omits a dropped column, and one whose fill is in progress.
-			isMissing := func(id kv.ColumnID) bool {
+			isMissing := func(id kvrow.ColumnID) bool {
 				return id >= saved.NextColumnID || saved.GetColumn(id) == nil && layout.Table.GetColumn(id) != nil
 			}
 			fills[layout] = slices.DeleteFunc(history.ListFills(layout.Table), func(fill *ddl.Fill) bool {

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"strings"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 )
 
 func (r *Recovery) recoverGlobal(ctx context.Context) (err error) {
-	destroyed := make([]kv.RegionID, len(r.DestroyedRegions))
+	destroyed := make([]clusterid.RegionID, len(r.DestroyedRegions))
 	for i, name := range r.DestroyedRegions {
 		if destroyed[i], err = findRegion(r.Service.Registry.Get(), strings.TrimSpace(name)); err != nil {
 			return err
@@ -46,7 +46,7 @@ func (r *Recovery) recoverGlobal(ctx context.Context) (err error) {
 	return r.runGlobalPlan(ctx, plan)
 }
 
-func (r *Recovery) formatRegions(regions []kv.RegionID) string {
+func (r *Recovery) formatRegions(regions []clusterid.RegionID) string {
 	var names []string
 	for _, region := range regions {
 		names = append(names, r.Service.Registry.Get().GetRegionName(region))
@@ -54,8 +54,8 @@ func (r *Recovery) formatRegions(regions []kv.RegionID) string {
 	return strings.Join(names, ",")
 }
 
-func (r *Recovery) checkGlobalPlan(plan *recovery.GlobalPlan, destroyed []kv.RegionID) error {
-	isDestroyed := func(region kv.RegionID) bool { return slices.Contains(destroyed, region) }
+func (r *Recovery) checkGlobalPlan(plan *recovery.GlobalPlan, destroyed []clusterid.RegionID) error {
+	isDestroyed := func(region clusterid.RegionID) bool { return slices.Contains(destroyed, region) }
 	switch doubtful := slices.DeleteFunc(slices.Clone(plan.DoubtfulRegions), isDestroyed); {
 	case len(plan.UnnamedRegions) > 0:
 		return fmt.Errorf("no node of %s is reachable; if they are destroyed, and not only cut off, add --destroyed %s",
@@ -115,7 +115,7 @@ func (r *Recovery) finishGlobalRecovery(ctx context.Context, fenceTime hlc.Times
 // finishRegionDrops makes the schema agree with the topology on the dropped regions.
 func (r *Recovery) finishRegionDrops(ctx context.Context) error {
 	view := r.Service.Registry.Get()
-	for region := kv.PrimaryRegion; int(region) <= len(view.Regions); region++ {
+	for region := clusterid.PrimaryRegion; int(region) <= len(view.Regions); region++ {
 		if !view.IsRegionDropped(region) {
 			continue
 		}

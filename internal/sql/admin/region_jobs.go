@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -41,7 +42,7 @@ func RegisterRegionJobs(registry *jobs.Registry, controller *placement.Controlle
 func (r *regionJobs) defineJob(kind string, change *jobspb.RegionChange, isIrreversible bool) jobs.Definition {
 	return jobs.Definition{
 		ID: jobs.DeriveID(kind, change.Region), Kind: kind, Owner: schema.RootRoleOID, Payload: change,
-		Description:    fmt.Sprint("region ", r.controller.Store.GetRegionName(kv.RegionID(change.Region))),
+		Description:    fmt.Sprint("region ", r.controller.Store.GetRegionName(clusterid.RegionID(change.Region))),
 		IsIrreversible: isIrreversible,
 	}
 }
@@ -50,7 +51,7 @@ func (r *regionJobs) defineJob(kind string, change *jobspb.RegionChange, isIrrev
 func (r *regionJobs) openEditor(job *jobs.Execution) (*jobspb.RegionChange, *ddl.RegionEditor) {
 	change := new(jobspb.RegionChange)
 	pgerror.Raise(job.DecodePayload(change))
-	editor := ddl.NewRegionEditor(r.controller.Store, &r.catalogs, kv.RegionID(change.Region))
+	editor := ddl.NewRegionEditor(r.controller.Store, &r.catalogs, clusterid.RegionID(change.Region))
 	editor.Job = job
 	return change, editor
 }
@@ -81,7 +82,7 @@ func (r *regionJobs) discoverOpenings(ctx context.Context) error {
 func (r *regionJobs) runOpening(ctx context.Context, job *jobs.Execution) error {
 	change, editor := r.openEditor(job)
 	checkServing := func() error {
-		view, region := r.controller.Registry.Get(), kv.RegionID(change.Region)
+		view, region := r.controller.Registry.Get(), clusterid.RegionID(change.Region)
 		if len(view.ListRegionNodes(region)) < placement.CountRequiredNodes(view) || !r.controller.IsRegionServing(ctx, region) {
 			return errRegionNotServing
 		}
@@ -98,7 +99,7 @@ func (r *regionJobs) runOpening(ctx context.Context, job *jobs.Execution) error 
 }
 
 // dropAndWait creates the job that drops region, unless it exists, and awaits it.
-func (r *regionJobs) dropAndWait(ctx context.Context, region kv.RegionID) error {
+func (r *regionJobs) dropAndWait(ctx context.Context, region clusterid.RegionID) error {
 	var definition jobs.Definition
 	err := r.registry.EnsureJobs(ctx, func(txn kv.Txn) ([]jobs.Definition, error) {
 		state, err := ddl.NewRegionEditor(r.controller.Store, &r.catalogs, region).DropIfNeverOpened(ctx, txn)
@@ -115,7 +116,7 @@ func (r *regionJobs) dropAndWait(ctx context.Context, region kv.RegionID) error 
 func (r *regionJobs) runDrop(ctx context.Context, job *jobs.Execution) error {
 	change, editor := r.openEditor(job)
 	pgerror.Raise(editor.Drop(ctx))
-	pgerror.Raise(r.controller.DropRegion(ctx, kv.RegionID(change.Region), change.WasNeverOpened))
+	pgerror.Raise(r.controller.DropRegion(ctx, clusterid.RegionID(change.Region), change.WasNeverOpened))
 	return job.CommitAndFinish(ctx, func(kv.Txn) error { return nil })
 }
 

@@ -4,8 +4,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
-	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/ddl"
@@ -47,7 +47,7 @@ func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 			excludedTables = append(excludedTables, types.NewString(name))
 		}
 		rows = append(rows, []types.Value{
-			types.NewString(view.GetRegionName(region)), types.NewBool(region == kv.PrimaryRegion),
+			types.NewString(view.GetRegionName(region)), types.NewBool(region == clusterid.PrimaryRegion),
 			types.NewString(string(state)), newInteger(len(view.ListRegionNodes(region))),
 			types.NewString(export.Setting), newInteger(export.ToleratedLosses), newInteger(export.EnforcedLosses),
 			newInteger(export.UnexportedGroupCount), lag, types.NewArray(excludedTables),
@@ -94,7 +94,7 @@ func addRegion(c *builtin.Context, arguments []types.Value) (types.Value, error)
 }
 
 // findRegion also finds a dropped region.
-func findRegion(view *topology.Topology, name string) (kv.RegionID, error) {
+func findRegion(view *topology.Topology, name string) (clusterid.RegionID, error) {
 	if region := view.FindRegion(name); region != 0 {
 		return region, nil
 	}
@@ -114,7 +114,7 @@ func dropRegion(c *builtin.Context, arguments []types.Value) (types.Value, error
 	switch {
 	case err != nil:
 		return types.Null, err
-	case region == kv.PrimaryRegion:
+	case region == clusterid.PrimaryRegion:
 		return types.Null, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 			`cannot drop the primary region "%s"`, name)
 	case region == controller.Host.Region:

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -16,7 +16,7 @@ func TestDropOfARegionKeepsTheNumberOfGlobalVoters(t *testing.T) {
 		result, minVoterCount := startDrop(t, cluster), 7
 		for len(result) == 0 {
 			report := cluster.GetServer(1).Placement().BuildReport()
-			minVoterCount = min(minVoterCount, len(report.FindReplica(kv.GlobalGroup).Voters))
+			minVoterCount = min(minVoterCount, len(report.FindReplica(clusterid.GlobalGroup).Voters))
 			time.Sleep(20 * time.Millisecond)
 		}
 		if err := <-result; err != nil || minVoterCount < 7 {
@@ -28,8 +28,8 @@ func TestDropOfARegionKeepsTheNumberOfGlobalVoters(t *testing.T) {
 func TestDrainedNodeReplacesTheGlobalVoterOfADroppedRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west", "ap-south", "eu-west"}})
-		listVoters := func() []kv.NodeID {
-			return cluster.GetServer(1).Placement().BuildReport().FindReplica(kv.GlobalGroup).Voters
+		listVoters := func() []clusterid.NodeID {
+			return cluster.GetServer(1).Placement().BuildReport().FindReplica(clusterid.GlobalGroup).Voters
 		}
 		if voters := listVoters(); len(voters) != 7 || slices.Contains(voters, 3) {
 			t.Fatalf("the voters are %v, expected seven without node 3", voters)

@@ -14,11 +14,13 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/objectstore"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -119,7 +121,7 @@ func (a *archiver) runChain(ctx context.Context) (err error) {
 		return pgerror.New(gapCode, "the cluster has lost the state of the archive")
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	expiries := make(chan map[string]kv.RegionID, 1)
+	expiries := make(chan map[string]clusterid.RegionID, 1)
 	tasks.Go(func() error { return a.deleteExpired(ctx, expiries) })
 	tasks.Go(func() (err error) {
 		defer pgerror.RecoverRaised(&err)
@@ -139,17 +141,17 @@ func (a *archiver) runChain(ctx context.Context) (err error) {
 }
 
 // listStoreHomes returns, for each key of location.stores, the home whose nodes can reach it.
-func (a *archiver) listStoreHomes() map[string]kv.RegionID {
-	homes := map[string]kv.RegionID{}
+func (a *archiver) listStoreHomes() map[string]clusterid.RegionID {
+	homes := map[string]clusterid.RegionID{}
 	for _, stream := range a.chain.Streams {
 		if a.stores[stream.Region] != nil && stream.End == 0 {
-			homes[stream.Region] = kv.RegionID(stream.Home)
+			homes[stream.Region] = clusterid.RegionID(stream.Home)
 		}
 	}
 	return homes
 }
 
-func (a *archiver) deleteExpired(ctx context.Context, expiries <-chan map[string]kv.RegionID) error {
+func (a *archiver) deleteExpired(ctx context.Context, expiries <-chan map[string]clusterid.RegionID) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -178,7 +180,7 @@ func (a *archiver) writeRound(ctx context.Context) {
 			period := &jobspb.StreamPeriod{ChainStart: a.chain.Start, Stream: stream, After: a.chain.Through, Through: through}
 			calls.Go(func() error {
 				call := &jobspb.ArchiveCall{Task: &jobspb.ArchiveCall_WriteChanges{WriteChanges: period}}
-				return a.job.CallWorker(callContext, kv.RegionID(stream.Home), int(stream.Shard)*nodesPerShard, call)
+				return a.job.CallWorker(callContext, clusterid.RegionID(stream.Home), int(stream.Shard)*nodesPerShard, call)
 			})
 		}
 	}
@@ -199,17 +201,17 @@ func (a *archiver) updateStreams(ctx context.Context) {
 	}))
 	for home, region := range slices.Concat([]string{mainLocation}, regions) {
 		isKnown := slices.ContainsFunc(a.chain.Streams, func(stream *jobspb.ChangeStream) bool { return int(stream.Home) == home })
-		if isKnown || home != int(kv.GlobalHome) && region == "" {
+		if isKnown || home != int(clusterid.GlobalHome) && region == "" {
 			continue
 		}
-		shardCount := min(max(len(a.Feeds.Host.GetTopology().ListRegionNodes(kv.RegionID(home)))/nodesPerShard, 1), maxShardCount)
+		shardCount := min(max(len(a.Feeds.Host.GetTopology().ListRegionNodes(clusterid.RegionID(home)))/nodesPerShard, 1), maxShardCount)
 		for shard := range uint32(shardCount) {
 			a.chain.Streams = append(a.chain.Streams,
 				&jobspb.ChangeStream{Home: uint32(home), Region: region, Shard: shard, ShardCount: uint32(shardCount), Start: a.chain.Through})
 		}
 	}
 	for _, stream := range a.chain.Streams {
-		if stream.Home != uint32(kv.GlobalHome) && regions[stream.Home-1] == "" && stream.End == 0 {
+		if stream.Home != uint32(clusterid.GlobalHome) && regions[stream.Home-1] == "" && stream.End == 0 {
 			stream.End = int64(a.Feeds.Host.Clock.Now())
 		}
 	}
@@ -251,7 +253,7 @@ func (m *locationManifest) extendToBase(ctx context.Context, txn kv.Txn, catalog
 		return pgerror.New(pgerrcode.SerializationFailure, "the base backup waits for the end of a restore")
 	}
 	m.Catalog = catalog
-	return table.VisitPairs(ctx, txn, table.NewScans(schema.ListCatalogSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) error {
+	return table.VisitPairs(ctx, txn, table.NewScans(schema.ListCatalogSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
 		m.SchemaRows = append(m.SchemaRows, pair)
 		return nil
 	})

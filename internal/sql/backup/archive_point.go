@@ -8,9 +8,12 @@ import (
 	"strings"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -38,7 +41,7 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 	if err != nil {
 		return nil, err
 	}
-	rows := schemaRows{rows: map[string]kv.Row{}}
+	rows := schemaRows{rows: map[string]kvrow.Row{}}
 	for _, pair := range files.SchemaRows {
 		rows.rows[string(pair.Key)] = pair.Row
 	}
@@ -47,7 +50,7 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 			continue
 		}
 		period := &jobspb.StreamPeriod{ChainStart: chain.Start, Stream: stream, After: max(base.Snapshot, stream.Start), Through: through}
-		if point.Periods = append(point.Periods, period); stream.Home == uint32(kv.GlobalHome) {
+		if point.Periods = append(point.Periods, period); stream.Home == uint32(clusterid.GlobalHome) {
 			if err := l.visitChanges(ctx, period, changeVisitor{visitChange: rows.applyChange}); err != nil {
 				return nil, err
 			}
@@ -71,22 +74,22 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 // schemaRows has the rows of schema.ListCatalogSpans. It implements the methods of kv.Txn that read those.
 type schemaRows struct {
 	kv.Txn
-	rows map[string]kv.Row
+	rows map[string]kvrow.Row
 }
 
-func (s schemaRows) applyChange(key []byte, row kv.Row) error {
-	if bytes.Equal(key[2:kv.KeyspacePrefixLength], kv.SchemaVersionKey[2:kv.KeyspacePrefixLength]) {
+func (s schemaRows) applyChange(key []byte, row kvrow.Row) error {
+	if bytes.Equal(key[2:kvkey.KeyspacePrefixLength], kvkey.SchemaVersionKey[2:kvkey.KeyspacePrefixLength]) {
 		s.rows[string(key)] = bytes.Clone(row)
 	}
 	return nil
 }
 
 func (s schemaRows) GetSchemaVersion(context.Context) (int64, error) {
-	version, _ := s.rows[string(kv.SchemaVersionKey)].GetInt(1)
+	version, _ := s.rows[string(kvkey.SchemaVersionKey)].GetInt(1)
 	return version, nil
 }
 
-func (s schemaRows) Get(_ context.Context, keys [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+func (s schemaRows) Get(_ context.Context, keys [][]byte, _ kv.ReadOptions, rows []kvrow.Row) error {
 	for i, key := range keys {
 		rows[i] = s.rows[string(key)]
 	}

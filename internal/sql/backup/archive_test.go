@@ -20,10 +20,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
@@ -56,9 +59,9 @@ func readState(ctx context.Context, store kv.Store) (state clusterState, err err
 			}
 			for _, index := range table.NewLayout(relation, catalog.GetRegions(store.InitialRegions())).Indexes {
 				var count, sum int64
-				pgerror.Raise(table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) error {
-					row := pair.Row.RetainColumns(func(id kv.ColumnID) bool { return relation.GetColumn(id) != nil })
-					count, sum = count+1, sum+int64(crc32.ChecksumIEEE(slices.Concat(pair.Key[:1], pair.Key[kv.IndexPrefixLength:], row)))
+				pgerror.Raise(table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
+					row := pair.Row.RetainColumns(func(id kvrow.ColumnID) bool { return relation.GetColumn(id) != nil })
+					count, sum = count+1, sum+int64(crc32.ChecksumIEEE(slices.Concat(pair.Key[:1], pair.Key[kvkey.IndexPrefixLength:], row)))
 					return nil
 				}))
 				state.digests[index.Name] = fmt.Sprint(count, " entries with the sum ", sum)
@@ -150,7 +153,7 @@ func TestArchiveRestoresRandomMomentsExactly(t *testing.T) {
 				}
 			}
 		})
-		victims := []kv.NodeID{1, 3, 4, 5, 6}
+		victims := []clusterid.NodeID{1, 3, 4, 5, 6}
 		random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 		tasks.Go(func() {
 			for i, victim := range victims {

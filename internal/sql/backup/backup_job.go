@@ -18,6 +18,8 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/objectstore"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -110,15 +112,15 @@ func (m *locationManifest) listPasses() []jobs.Pass {
 	passes := make([]jobs.Pass, exportPass+1)
 	var markedRegions []string
 	for prefix := range table.NewIndexDirectory(m.Catalog, m.Regions) {
-		span := kv.PrefixSpan([]byte(prefix))
-		home := kv.GetPartition(span.Start).Home
+		span := kvkey.PrefixSpan([]byte(prefix))
+		home := kvkey.GetPartition(span.Start).Home
 		if m.isExcluded(home) {
 			continue
 		}
 		passes[exportPass].Spans = append(passes[exportPass].Spans, span)
 		if region := m.getRegionName(home); slices.Contains(m.SeparateRegions, region) && !slices.Contains(markedRegions, region) {
 			markedRegions = append(markedRegions, region)
-			passes[markerPass].Spans = append(passes[markerPass].Spans, kv.Span{Start: span.Start, End: append([]byte(prefix), 0)})
+			passes[markerPass].Spans = append(passes[markerPass].Spans, kvkey.Span{Start: span.Start, End: append([]byte(prefix), 0)})
 		}
 	}
 	return passes
@@ -154,7 +156,7 @@ func (s *Service) exportSpan(ctx context.Context, work *jobs.SpanWork) error {
 	if err != nil {
 		return err
 	}
-	region := e.plan.getRegionName(kv.GetPartition(work.Span.Start).Home)
+	region := e.plan.getRegionName(kvkey.GetPartition(work.Span.Start).Home)
 	if work.Pass == markerPass {
 		pgerror.Must(e.writeFile(ctx, region, getMarkerName(e.plan.ID), nil))
 		work.RecordProgress(work.Span.End, 0, 0, nil)
@@ -204,10 +206,10 @@ func (e *exporter) fillFile(
 	ctx context.Context, txn kv.Txn, work *jobs.SpanWork, scans []kv.Scan, encoder *entryEncoder,
 ) (*dataFile, error) {
 	index, file := e.indexes.FindIndex(work.Span.Start), &dataFile{Start: bytes.Clone(scans[0].Span.Start)}
-	options := kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true, Memory: new(arena.Arena[byte])}
+	options := kv.ReadOptions{Columns: kvrow.AllColumns, IsUntracked: true, Memory: new(arena.Arena[byte])}
 	removeDroppedColumns := newColumnFilter(index)
 	if e.isBase {
-		removeDroppedColumns = func(row kv.Row) kv.Row { return row } // The schema of the restored time decides.
+		removeDroppedColumns = func(row kvrow.Row) kvrow.Row { return row } // The schema of the restored time decides.
 	}
 	encoder.payload, encoder.lastKey = encoder.payload[:0], encoder.lastKey[:0]
 	for {

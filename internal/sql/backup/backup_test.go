@@ -10,7 +10,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -155,7 +155,7 @@ func TestFailedRestorePublishesNothingAndCanBeRepeated(t *testing.T) {
 			servertest.Execute(t, connection, "DROP TABLE items")
 		}
 		time.Sleep(10 * time.Second)
-		if cluster.CountStoredRows(1, kv.GlobalGroup+1) == 0 {
+		if cluster.CountStoredRows(1, clusterid.GlobalGroup+1) == 0 {
 			t.Fatal("the failed restores loaded no row")
 		}
 		// The pause exceeds the time after which the rows of an abandoned restore are collected.
@@ -164,7 +164,7 @@ func TestFailedRestorePublishesNothingAndCanBeRepeated(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 3000 FROM items WHERE name = md5(id::text)")
-		if rowCount := cluster.CountStoredRows(1, kv.GlobalGroup+1); rowCount != 9000 {
+		if rowCount := cluster.CountStoredRows(1, clusterid.GlobalGroup+1); rowCount != 9000 {
 			t.Errorf("the store has %d index entries, expected 9000", rowCount)
 		}
 	})

@@ -13,10 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -39,9 +41,9 @@ func getPartName(name, attempt string, number uint64) string {
 }
 
 // isArchived excludes the rows of the cluster's own state. Those of jobs have secrets.
-func isArchived(key []byte, catalogSpans []kv.Span) bool {
-	return binary.BigEndian.Uint32(key[kv.KeyspacePrefixLength-4:]) >= kv.FirstUserKeyspace ||
-		slices.ContainsFunc(catalogSpans, func(span kv.Span) bool { return span.Contains(key) })
+func isArchived(key []byte, catalogSpans []kvkey.Span) bool {
+	return binary.BigEndian.Uint32(key[kvkey.KeyspacePrefixLength-4:]) >= kvkey.FirstUserKeyspace ||
+		slices.ContainsFunc(catalogSpans, func(span kvkey.Span) bool { return span.Contains(key) })
 }
 
 func convertGap(err error) error {
@@ -68,7 +70,7 @@ func (l *location) writeChanges(ctx context.Context, feeds *feed.Service, period
 		return err
 	}
 	stream := feeds.Open(feed.Options{
-		After: hlc.Timestamp(period.After), Homes: []kv.RegionID{kv.RegionID(period.Stream.Home)},
+		After: hlc.Timestamp(period.After), Homes: []clusterid.RegionID{clusterid.RegionID(period.Stream.Home)},
 		Shard: feed.Shard{Index: int(period.Stream.Shard), Count: int(period.Stream.ShardCount)},
 	})
 	defer stream.Close()
@@ -139,7 +141,7 @@ func (l *location) listChangeFiles(ctx context.Context, period *jobspb.StreamPer
 // changeVisitor receives the changes of a period in order.
 type changeVisitor struct {
 	// visitChange gets a nil row for a deletion. The row stays valid after the call, unlike the key.
-	visitChange func(key []byte, row kv.Row) error
+	visitChange func(key []byte, row kvrow.Row) error
 	// finishFile, unless nil, follows the changes through a timestamp.
 	finishFile func(through hlc.Timestamp) error
 }

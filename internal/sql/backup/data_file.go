@@ -11,7 +11,10 @@ import (
 	"sort"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A backup in a location consists of these files:
@@ -60,7 +63,7 @@ func getMarkerName(id string) string { return "data/" + id + "/marker" }
 // getFileName hides the keys of file, which are values of rows.
 func (l *location) getFileName(id string, file *dataFile) string {
 	hash := hmac.New(sha256.New, l.nameKey)
-	hash.Write(codec.Append(nil, &kv.Span{Start: file.Start, End: file.End}))
+	hash.Write(codec.Append(nil, &kvkey.Span{Start: file.Start, End: file.End}))
 	return fmt.Sprintf("data/%s/%.16x", id, hash.Sum(nil))
 }
 
@@ -70,8 +73,8 @@ func (l *location) readManifest(ctx context.Context, name string) (*locationMani
 		return nil, err
 	}
 	isMalformed := func(file dataFile) bool {
-		return len(file.Start) < kv.IndexPrefixLength || len(file.End) < kv.IndexPrefixLength ||
-			int(kv.GetPartition(file.Start).Home) > len(manifest.Regions)
+		return len(file.Start) < kvkey.IndexPrefixLength || len(file.End) < kvkey.IndexPrefixLength ||
+			int(kvkey.GetPartition(file.Start).Home) > len(manifest.Regions)
 	}
 	if manifest.Catalog == nil || slices.ContainsFunc(manifest.Files, isMalformed) {
 		return nil, l.newCorruptionError(mainLocation, name, "is malformed")
@@ -80,15 +83,15 @@ func (l *location) readManifest(ctx context.Context, name string) (*locationMani
 }
 
 // getRegionName returns the name by which location finds the files of home.
-func (o *Origin) getRegionName(home kv.RegionID) string {
-	if home == kv.GlobalHome {
+func (o *Origin) getRegionName(home clusterid.RegionID) string {
+	if home == clusterid.GlobalHome {
 		return mainLocation
 	}
 	return o.Regions[home-1]
 }
 
 // findFiles returns the files that overlap span.
-func (m *locationManifest) findFiles(span kv.Span) []dataFile {
+func (m *locationManifest) findFiles(span kvkey.Span) []dataFile {
 	first := sort.Search(len(m.Files), func(i int) bool { return bytes.Compare(m.Files[i].End, span.Start) > 0 })
 	end := sort.Search(len(m.Files), func(i int) bool { return bytes.Compare(m.Files[i].Start, span.End) >= 0 })
 	return m.Files[first:max(first, end)]
@@ -99,7 +102,7 @@ func (m *locationManifest) findFiles(span kv.Span) []dataFile {
 //	length that its key shares with the previous one | length of the rest | the rest | length of the row | the row
 type entryEncoder struct{ payload, lastKey []byte }
 
-func (e *entryEncoder) addEntry(key []byte, row kv.Row) {
+func (e *entryEncoder) addEntry(key []byte, row kvrow.Row) {
 	shared := 0
 	for limit := min(len(key), len(e.lastKey)); shared < limit && key[shared] == e.lastKey[shared]; {
 		shared++
@@ -115,7 +118,7 @@ type entryDecoder struct {
 	rest []byte
 	// key is overwritten by decodeNext. row is nil for a deletion.
 	key []byte
-	row kv.Row
+	row kvrow.Row
 }
 
 func cutBytes(data []byte) (field, rest []byte, isValid bool) {
@@ -135,7 +138,7 @@ func (d *entryDecoder) decodeNext() bool {
 	}
 	suffix, rest, _ := cutBytes(d.rest[offset:])
 	row, rest, isValid := cutBytes(rest)
-	if !isValid || int(shared)+len(suffix) < kv.IndexPrefixLength {
+	if !isValid || int(shared)+len(suffix) < kvkey.IndexPrefixLength {
 		return false
 	}
 	d.rest, d.key, d.row = rest, append(d.key[:shared], suffix...), row
@@ -144,7 +147,7 @@ func (d *entryDecoder) decodeNext() bool {
 
 // visitFile calls visit with each entry of file. The row stays valid after the call, unlike the key.
 func (l *location) visitFile(ctx context.Context, manifest *locationManifest, file *dataFile, visit func(kv.Pair) error) error {
-	region, name := manifest.getRegionName(kv.GetPartition(file.Start).Home), l.getFileName(manifest.ID, file)
+	region, name := manifest.getRegionName(kvkey.GetPartition(file.Start).Home), l.getFileName(manifest.ID, file)
 	payload, err := l.readFile(ctx, region, name)
 	entries := entryDecoder{rest: payload}
 	for err == nil && entries.decodeNext() {

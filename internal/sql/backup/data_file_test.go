@@ -6,11 +6,12 @@ import (
 
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 func FuzzEntryDecoder(f *testing.F) {
 	var seed entryEncoder
-	seed.addEntry([]byte("0123456789a"), kv.NewRow(nil).AppendInt(1, 5))
+	seed.addEntry([]byte("0123456789a"), kvrow.NewRow(nil).AppendInt(1, 5))
 	seed.addEntry([]byte("0123456789bc"), nil)
 	f.Add(seed.payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {

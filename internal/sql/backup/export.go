@@ -7,7 +7,10 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -62,8 +65,8 @@ func startStream(output io.Writer, manifest *Manifest) (*frameWriter, error) {
 	return writer, writer.writeFrame(manifestFrame, payload)
 }
 
-func (o *Origin) isExcluded(home kv.RegionID) bool {
-	return home != kv.GlobalHome && slices.Contains(o.ExcludedRegions, o.Regions[home-1])
+func (o *Origin) isExcluded(home clusterid.RegionID) bool {
+	return home != clusterid.GlobalHome && slices.Contains(o.ExcludedRegions, o.Regions[home-1])
 }
 
 // omitChanges returns catalog as it would be after the rollback of its online schema changes.
@@ -89,10 +92,10 @@ func (m *Manifest) readSequences(ctx context.Context, txn kv.Txn) error {
 
 // newColumnFilter returns the function that removes the values of dropped columns, which a stored row of index keeps
 // until it is next written.
-func newColumnFilter(index *table.Index) func(kv.Row) kv.Row {
+func newColumnFilter(index *table.Index) func(kvrow.Row) kvrow.Row {
 	relation := index.Layout.Table
-	isLive := func(id kv.ColumnID) bool { return relation.GetColumn(id) != nil || dml.IsDuplicatesColumn(id) }
-	return func(row kv.Row) kv.Row { return row.RetainColumns(isLive) }
+	isLive := func(id kvrow.ColumnID) bool { return relation.GetColumn(id) != nil || dml.IsDuplicatesColumn(id) }
+	return func(row kvrow.Row) kvrow.Row { return row.RetainColumns(isLive) }
 }
 
 // batchBuilder collects the next batch of one home.
@@ -102,8 +105,8 @@ type batchBuilder struct {
 }
 
 func (b *batchBuilder) addPair(pair kv.Pair, writer *frameWriter) error {
-	b.prefix = pair.Key[:kv.IndexPrefixLength]
-	b.entries = append(b.entries, entry{pair.Key[kv.IndexPrefixLength:], pair.Row})
+	b.prefix = pair.Key[:kvkey.IndexPrefixLength]
+	b.entries = append(b.entries, entry{pair.Key[kvkey.IndexPrefixLength:], pair.Row})
 	b.byteCount += len(pair.Key) + len(pair.Row) + entryOverheadBytes
 	if b.byteCount < batchBytes {
 		return nil
@@ -128,10 +131,10 @@ func exportIndex(ctx context.Context, txn kv.Txn, index *table.Index, writer *fr
 	}
 	builders := make([]batchBuilder, int(homes[len(homes)-1])+1)
 	removeDroppedColumns := newColumnFilter(index)
-	err := table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns},
+	err := table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns},
 		func(pair kv.Pair) error {
 			pair.Row = removeDroppedColumns(pair.Row)
-			return builders[kv.GetPartition(pair.Key).Home].addPair(pair, writer)
+			return builders[kvkey.GetPartition(pair.Key).Home].addPair(pair, writer)
 		})
 	for i := 0; i < len(builders) && err == nil; i++ {
 		err = builders[i].flush(writer)

@@ -11,7 +11,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -40,7 +41,7 @@ func encodeFrames(t testing.TB, payloads ...[]byte) (frames [][]byte) {
 }
 
 func encodeBatch(key string) []byte {
-	return codec.Append(nil, &batch{make([]byte, kv.IndexPrefixLength), []entry{{[]byte(key), kv.NewRow(nil)}}})
+	return codec.Append(nil, &batch{make([]byte, kvkey.IndexPrefixLength), []entry{{[]byte(key), kvrow.NewRow(nil)}}})
 }
 
 func verifyParts(parts ...[]byte) (Summary, error) {

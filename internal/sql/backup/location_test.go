@@ -18,8 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
-	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
@@ -91,9 +91,9 @@ func waitForJob(t *testing.T, connection *pgx.Conn, kind, condition string) {
 	servertest.WaitUntilTrue(t, connection, 5*time.Minute, "SELECT coalesce(bool_and("+condition+"), false) FROM regionsql.jobs WHERE kind = $1", kind)
 }
 
-func findLeader(t *testing.T, connection *pgx.Conn, home string) kv.NodeID {
+func findLeader(t *testing.T, connection *pgx.Conn, home string) clusterid.NodeID {
 	const query = "SELECT min(node_id) FROM regionsql.replicas WHERE role = 'leader' AND home_region = $1"
-	return servertest.QueryValue[kv.NodeID](t, connection, query, home)
+	return servertest.QueryValue[clusterid.NodeID](t, connection, query, home)
 }
 
 func TestEncryptedBackupKeepsRowsInTheLocationOfTheirRegion(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -155,7 +156,7 @@ type getSizeTxn struct {
 	maxBytes int
 }
 
-func (g *getSizeTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (g *getSizeTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	err := g.Txn.Get(ctx, keys, options, rows)
 	if err == nil {
 		g.maxBytes = max(g.maxBytes, len(slices.Concat(rows...)))
@@ -178,7 +179,7 @@ func TestIndexRepairBoundsItsReadsInBytes(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			layout := table.NewLayout(users, regions)
 			scans := []kv.Scan{{Span: layout.Indexes[1].GetHomeSpan(layout.Homes[0]), Limit: 100}}
-			testutil.RequireNoError(t, txn.Scan(t.Context(), scans, kv.ReadOptions{Columns: kv.AllColumns}))
+			testutil.RequireNoError(t, txn.Scan(t.Context(), scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
 			testutil.RequireNoError(t, checker.RepairStaleEntries(1, scans[0].Pairs))
 			if measured.maxBytes == 0 || measured.maxBytes > 4<<20 {
 				t.Errorf("the largest read has %d bytes, expected at most 4 MiB", measured.maxBytes)

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/table"
 )
@@ -16,11 +17,11 @@ import (
 type RegionSource struct {
 	*Manifest
 	reader *reader
-	region kv.RegionID
+	region clusterid.RegionID
 }
 
 // OpenRegionSource reads the manifest of input. cluster is the Origin.Cluster of the recovering cluster.
-func OpenRegionSource(input io.Reader, cluster string, region kv.RegionID) (*RegionSource, error) {
+func OpenRegionSource(input io.Reader, cluster string, region clusterid.RegionID) (*RegionSource, error) {
 	r, err := newReader(input)
 	if err != nil {
 		return nil, err

@@ -11,10 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -27,22 +30,22 @@ const (
 	maxWindowBytes    = 32 << 20
 	maxWindowDuration = 10 * time.Second
 
-	positionColumn kv.ColumnID = 1
-	workerColumn   kv.ColumnID = 2
+	positionColumn kvrow.ColumnID = 1
+	workerColumn   kvrow.ColumnID = 2
 )
 
 var errWorkerReplaced = pgerror.New(pgerrcode.TransactionRollback, "another worker applies these changes of the archive")
 
 // listProgressPrefixes returns the index of the progress rows in each home of the backup that has restored tables.
-func (p *restorePlan) listProgressPrefixes() map[kv.RegionID][]byte {
-	prefixes := map[kv.RegionID][]byte{}
+func (p *restorePlan) listProgressPrefixes() map[clusterid.RegionID][]byte {
+	prefixes := map[clusterid.RegionID][]byte{}
 	for _, relation := range p.listTables() {
 		for _, partition := range table.NewLayout(relation, p.manifest.Regions).ListPartitions() {
-			prefixes[partition.Home] = kv.AppendIndexPrefix(nil, p.convertPartition(partition), p.Point.ProgressId, p.Point.ProgressId)
+			prefixes[partition.Home] = kvkey.AppendIndexPrefix(nil, p.convertPartition(partition), p.Point.ProgressId, p.Point.ProgressId)
 		}
 	}
-	if prefixes[kv.GlobalHome] != nil {
-		prefixes[kv.GlobalHome] = kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, p.Point.ProgressId, p.Point.ProgressId)
+	if prefixes[clusterid.GlobalHome] != nil {
+		prefixes[clusterid.GlobalHome] = kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, p.Point.ProgressId, p.Point.ProgressId)
 	}
 	return prefixes
 }
@@ -50,13 +53,13 @@ func (p *restorePlan) listProgressPrefixes() map[kv.RegionID][]byte {
 func (i *importer) replayAndFinish(ctx context.Context, job *jobs.Execution) error {
 	prefixes := i.listProgressPrefixes()
 	for _, prefix := range prefixes {
-		job.DeclareWrites(kv.GetPartition(prefix).Home)
+		job.DeclareWrites(kvkey.GetPartition(prefix).Home)
 	}
 	calls, callContext := errgroup.WithContext(ctx)
 	for _, period := range i.Point.Periods {
-		if prefix := prefixes[kv.RegionID(period.Stream.Home)]; prefix != nil {
+		if prefix := prefixes[clusterid.RegionID(period.Stream.Home)]; prefix != nil {
 			calls.Go(func() error {
-				return job.CallWorker(callContext, kv.GetPartition(prefix).Home, int(period.Stream.Shard), period)
+				return job.CallWorker(callContext, kvkey.GetPartition(prefix).Home, int(period.Stream.Shard), period)
 			})
 		}
 	}
@@ -77,7 +80,7 @@ type replayer struct {
 	isOnlyShard bool
 
 	// window has the last row of each changed key, which is that of the cluster.
-	window      map[string]kv.Row
+	window      map[string]kvrow.Row
 	windowBytes int
 }
 
@@ -85,8 +88,8 @@ func (s *Service) replayChanges(ctx context.Context, work *jobs.Work, request []
 	i, period := pgerror.Must(s.loadSharedImporter(ctx, work)), new(jobspb.StreamPeriod)
 	pgerror.Raise(proto.Unmarshal(request, period))
 	r := &replayer{
-		work: work, progressKey: append(i.listProgressPrefixes()[kv.RegionID(period.Stream.Home)], byte(period.Stream.Shard)),
-		workerID: schema.NewRandomID(), isOnlyShard: period.Stream.ShardCount == 1, window: map[string]kv.Row{},
+		work: work, progressKey: append(i.listProgressPrefixes()[clusterid.RegionID(period.Stream.Home)], byte(period.Stream.Shard)),
+		workerID: schema.NewRandomID(), isOnlyShard: period.Stream.ShardCount == 1, window: map[string]kvrow.Row{},
 	}
 	period.After = max(period.After, pgerror.Must(r.takeOver(ctx)))
 	targets := map[string]string{}
@@ -95,12 +98,12 @@ func (s *Service) replayChanges(ctx context.Context, work *jobs.Work, request []
 	}
 	savedAt := time.Now()
 	return i.root.visitChanges(ctx, period, changeVisitor{
-		visitChange: func(key []byte, row kv.Row) error {
-			if target := targets[string(key[:kv.IndexPrefixLength])]; target != "" {
+		visitChange: func(key []byte, row kvrow.Row) error {
+			if target := targets[string(key[:kvkey.IndexPrefixLength])]; target != "" {
 				if row != nil {
 					row = slices.Clone(i.sources[target].convertRow(row))
 				}
-				r.window[target+string(key[kv.IndexPrefixLength:])] = row
+				r.window[target+string(key[kvkey.IndexPrefixLength:])] = row
 				r.windowBytes += len(key) + len(row) + entryOverheadBytes
 			}
 			if r.windowBytes < maxWindowBytes {
@@ -124,7 +127,7 @@ func (s *Service) replayChanges(ctx context.Context, work *jobs.Work, request []
 }
 
 func (r *replayer) putProgress(txn kv.Txn, position int64) error {
-	return txn.Put(r.progressKey, kv.NewRow(nil).AppendInt(positionColumn, position).AppendInt(workerColumn, r.workerID), kv.AllColumns)
+	return txn.Put(r.progressKey, kvrow.NewRow(nil).AppendInt(positionColumn, position).AppendInt(workerColumn, r.workerID), kvrow.AllColumns)
 }
 
 // takeOver returns the timestamp through which earlier workers have applied the stream, or zero.
@@ -145,7 +148,7 @@ func (r *replayer) checkWorker(ctx context.Context, txn kv.Txn) error {
 }
 
 func (r *replayer) commitWindow(ctx context.Context) error {
-	writer := newSegmentWriter(ctx, r.work, kv.GetPartition(r.progressKey).Home)
+	writer := newSegmentWriter(ctx, r.work, kvkey.GetPartition(r.progressKey).Home)
 	// The runs of several shards would cover the same spans, and conflict.
 	writer.check, writer.options.CommitsRuns = r.checkWorker, r.isOnlyShard
 	for _, key := range slices.Sorted(maps.Keys(r.window)) {
@@ -153,6 +156,6 @@ func (r *replayer) commitWindow(ctx context.Context) error {
 			break // finish returns the same error.
 		}
 	}
-	r.window, r.windowBytes = map[string]kv.Row{}, 0
+	r.window, r.windowBytes = map[string]kvrow.Row{}, 0
 	return writer.finish()
 }

@@ -16,6 +16,8 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -35,7 +37,7 @@ type importer struct {
 type indexSource struct {
 	index      *table.Index
 	prefix     []byte
-	convertRow func(kv.Row) kv.Row
+	convertRow func(kvrow.Row) kvrow.Row
 }
 
 func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) (err error) {
@@ -88,7 +90,7 @@ func (s *Service) openImporter(ctx context.Context, payload *jobspb.Restore) (i 
 	}
 	for _, relation := range i.listTables() {
 		for _, index := range table.NewLayout(relation, i.manifest.Regions).Indexes {
-			convertRow := func(row kv.Row) kv.Row { return row }
+			convertRow := func(row kvrow.Row) kvrow.Row { return row }
 			if payload.Point != nil {
 				convertRow = newColumnFilter(index)
 			}
@@ -116,8 +118,8 @@ func (s *Service) runRestore(ctx context.Context, job *jobs.Execution) error {
 	}
 	var pass jobs.Pass
 	for _, prefix := range slices.Sorted(maps.Keys(i.sources)) {
-		if len(i.files.findFiles(kv.PrefixSpan(i.sources[prefix].prefix))) > 0 {
-			pass.Spans = append(pass.Spans, kv.PrefixSpan([]byte(prefix)))
+		if len(i.files.findFiles(kvkey.PrefixSpan(i.sources[prefix].prefix))) > 0 {
+			pass.Spans = append(pass.Spans, kvkey.PrefixSpan([]byte(prefix)))
 		}
 	}
 	pgerror.Must(job.ProcessSpans(ctx, pass))
@@ -129,7 +131,7 @@ func (s *Service) runRestore(ctx context.Context, job *jobs.Execution) error {
 }
 
 func replacePrefix(prefix, key []byte) []byte {
-	return slices.Concat(prefix, key[kv.IndexPrefixLength:])
+	return slices.Concat(prefix, key[kvkey.IndexPrefixLength:])
 }
 
 var errDeadline = errors.New("backup: the request has reached its deadline")
@@ -152,16 +154,16 @@ func (s *Service) importSpan(ctx context.Context, work *jobs.SpanWork) error {
 
 // importFiles records its progress once all entries that it has read are committed.
 func (i *importer) importFiles(ctx context.Context, work *jobs.SpanWork) error {
-	prefix := work.Span.Start[:kv.IndexPrefixLength]
+	prefix := work.Span.Start[:kvkey.IndexPrefixLength]
 	source := i.sources[string(prefix)]
-	span := kv.Span{Start: replacePrefix(source.prefix, work.Span.Start), End: replacePrefix(source.prefix, work.Span.End)}
+	span := kvkey.Span{Start: replacePrefix(source.prefix, work.Span.Start), End: replacePrefix(source.prefix, work.Span.End)}
 	files := i.files.findFiles(span)
 	var rowCount, byteCount, fileBytes int64
 	for _, file := range files {
 		fileBytes += file.ByteCount
 	}
 	work.SetRemainingBytes(fileBytes)
-	writer, next := newSegmentWriter(ctx, work.Work, kv.GetPartition(prefix).Home), work.Span.End
+	writer, next := newSegmentWriter(ctx, work.Work, kvkey.GetPartition(prefix).Home), work.Span.End
 	var err error
 	// The time starts at the first entry, because the download of a file may outlast a whole request.
 	var deadline time.Time
@@ -181,7 +183,7 @@ func (i *importer) importFiles(ctx context.Context, work *jobs.SpanWork) error {
 				return errDeadline
 			}
 			rowCount, byteCount = rowCount+1, byteCount+int64(len(pair.Key)+len(pair.Row))
-			return writer.addEntry(prefix, pair.Key[kv.IndexPrefixLength:], source.convertRow(pair.Row))
+			return writer.addEntry(prefix, pair.Key[kvkey.IndexPrefixLength:], source.convertRow(pair.Row))
 		})
 	}
 	if writeErr := writer.finish(); writeErr != nil {

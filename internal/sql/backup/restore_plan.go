@@ -9,9 +9,11 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -124,9 +126,9 @@ func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 	for i, index := range original.Indexes {
 		converted := &relation.Indexes[i]
 		converted.Keyspace, converted.StorageID = p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID]
-		var homes []kv.RegionID
+		var homes []clusterid.RegionID
 		for _, home := range original.Damage.IncompleteHomes[index.StorageID] {
-			homes = append(homes, p.convertPartition(kv.Partition{Home: home}).Home)
+			homes = append(homes, p.convertPartition(kvkey.Partition{Home: home}).Home)
 		}
 		relation.Damage.AddIncompleteHomes(converted.StorageID, homes)
 		converted.UpgradedHomes = nil // The regions of this cluster may have other identifiers.
@@ -139,8 +141,8 @@ func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 
 // convertPartition finds the home of a partition of the backup by its name. Dropped regions leave gaps between the
 // identifiers of either cluster.
-func (p *restorePlan) convertPartition(partition kv.Partition) kv.Partition {
-	if partition.Home != kv.GlobalHome {
+func (p *restorePlan) convertPartition(partition kvkey.Partition) kvkey.Partition {
+	if partition.Home != clusterid.GlobalHome {
 		partition.Home, _ = schema.FindRegion(p.Regions, p.manifest.Regions[partition.Home-1])
 	}
 	return partition
@@ -148,7 +150,7 @@ func (p *restorePlan) convertPartition(partition kv.Partition) kv.Partition {
 
 // convertPrefix returns the prefix in the cluster for the entries of index that share the home of key.
 func (p *restorePlan) convertPrefix(index *table.Index, key []byte) []byte {
-	return kv.AppendIndexPrefix(nil, p.convertPartition(kv.GetPartition(key)), p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID])
+	return kvkey.AppendIndexPrefix(nil, p.convertPartition(kvkey.GetPartition(key)), p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID])
 }
 
 func (p *restorePlan) ensurePartitions(ctx context.Context) error {

@@ -9,9 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -31,14 +34,14 @@ type streamRestore struct {
 	reader *reader
 	job    *jobs.AttachedJob
 	// homes are those of the batches so far.
-	homes   []kv.RegionID
-	stripes map[kv.Partition]*partitionStripes
+	homes   []clusterid.RegionID
+	stripes map[kvkey.Partition]*partitionStripes
 }
 
 // RestoreStream loads the backup in input into an empty cluster, and returns the number of rows. After any error but
 // 40003 the cluster is still empty. warn receives the result of Manifest.DescribeMissingRows.
 func (s *Service) RestoreStream(ctx context.Context, input io.Reader, warn func(line string)) (rowCount int64, err error) {
-	r := &streamRestore{stripes: map[kv.Partition]*partitionStripes{}}
+	r := &streamRestore{stripes: map[kvkey.Partition]*partitionStripes{}}
 	if r.reader, err = newReader(input); err != nil {
 		return 0, err
 	}
@@ -87,7 +90,7 @@ func (r *streamRestore) loadBatches(ctx context.Context) (rowCount int64, err er
 		if next, index, err = r.reader.readBatch(); err != nil {
 			break
 		}
-		r.homes = schema.SetMembership(r.homes, r.convertPartition(kv.GetPartition(next.prefix)).Home, true)
+		r.homes = schema.SetMembership(r.homes, r.convertPartition(kvkey.GetPartition(next.prefix)).Home, true)
 		rowCount += int64(countRows(next, index))
 		r.maybeStartStripe(ctx, next, index)
 		tasks.Go(func() error { return r.commitBatch(ctx, next, index) })
@@ -114,8 +117,8 @@ func (r *streamRestore) commitBatch(ctx context.Context, next *batch, index *tab
 		err = r.job.CommitBatch(ctx, countRows(next, index), options, func(txn kv.Txn) (err error) {
 			txn.BeginStatement(kv.StatementOptions{UnavailableTimeout: batchUnavailableTimeout})
 			for i := 0; i < len(next.entries) && err == nil; i++ {
-				key = append(key[:kv.IndexPrefixLength], next.entries[i].keySuffix...)
-				err = txn.Put(key, next.entries[i].row, kv.AllColumns)
+				key = append(key[:kvkey.IndexPrefixLength], next.entries[i].keySuffix...)
+				err = txn.Put(key, next.entries[i].row, kvrow.AllColumns)
 			}
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/testutil"
@@ -37,10 +38,10 @@ func TestOversizedRowIsRestored(t *testing.T) {
 		scans := []kv.Scan{{Span: table.NewLayout(relation, singleNode.Regions).Primary().ListSpans()[0]}}
 		txn := source.GetStore(1).NewSession().Begin(kv.TxnOptions{AllowsOversizedRows: true})
 		txn.BeginStatement(kv.StatementOptions{})
-		testutil.RequireNoError(t, txn.Scan(t.Context(), scans, kv.ReadOptions{Columns: kv.AllColumns}))
+		testutil.RequireNoError(t, txn.Scan(t.Context(), scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
 		pair := scans[0].Pairs[0]
 		row := pair.Row.AppendBytes(relation.Columns[3].ID, bytes.Repeat([]byte("n"), 1500))
-		testutil.RequireNoError(t, txn.Put(pair.Key, row, kv.AllColumns))
+		testutil.RequireNoError(t, txn.Put(pair.Key, row, kvrow.AllColumns))
 		testutil.RequireNoError(t, txn.Commit(t.Context()))
 		servertest.Execute(t, source.Connect(1), "ALTER TABLE documents ADD extra text DEFAULT repeat('e', 4 << 20)")
 		data := takeBackup(t, source.Connect(1))

@@ -6,8 +6,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/arena"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // maxSegmentBytes makes a regional segment one local commit of a sorted run. A global one has batchBytes.
@@ -28,10 +30,10 @@ type segmentWriter struct {
 	byteCount int
 }
 
-func newSegmentWriter(ctx context.Context, work *jobs.Work, home kv.RegionID) *segmentWriter {
+func newSegmentWriter(ctx context.Context, work *jobs.Work, home clusterid.RegionID) *segmentWriter {
 	w := &segmentWriter{work: work, maxBytes: maxSegmentBytes, keys: new(arena.Arena[byte])}
 	w.options = kv.TxnOptions{CommitsRuns: true, AllowsOversizedRows: true}
-	if home == kv.GlobalHome {
+	if home == clusterid.GlobalHome {
 		w.maxBytes = batchBytes
 	}
 	w.commits, w.ctx = errgroup.WithContext(kv.WithUnavailableTimeout(ctx, batchUnavailableTimeout))
@@ -42,7 +44,7 @@ func newSegmentWriter(ctx context.Context, work *jobs.Work, home kv.RegionID) *s
 func (w *segmentWriter) isAtSegmentStart() bool { return len(w.pairs) == 0 }
 
 // addEntry copies the key, but not row, which is nil for a deletion.
-func (w *segmentWriter) addEntry(prefix, keySuffix []byte, row kv.Row) error {
+func (w *segmentWriter) addEntry(prefix, keySuffix []byte, row kvrow.Row) error {
 	key := append(append(w.keys.Make(len(prefix)+len(keySuffix)), prefix...), keySuffix...)
 	w.pairs = append(w.pairs, kv.Pair{Key: key, Row: row})
 	if w.byteCount += len(key) + len(row) + entryOverheadBytes; w.byteCount < w.maxBytes {
@@ -66,7 +68,7 @@ func (w *segmentWriter) startCommit() {
 				err = w.check(w.ctx, txn)
 			}
 			for i := 0; i < len(pairs) && err == nil; i++ {
-				err = txn.Put(pairs[i].Key, pairs[i].Row, kv.AllColumns)
+				err = txn.Put(pairs[i].Key, pairs[i].Row, kvrow.AllColumns)
 			}
 			return err
 		})

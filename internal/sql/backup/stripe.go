@@ -6,7 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/table"
 )
 
@@ -29,13 +30,13 @@ func (i *importer) placeStripes(ctx context.Context) (hasStripes bool) {
 		routingKey []byte
 		byteCount  int
 	}
-	keys, totalBytes := map[kv.Partition][]weightedKey{}, map[kv.Partition]int{}
+	keys, totalBytes := map[kvkey.Partition][]weightedKey{}, map[kvkey.Partition]int{}
 	keyspaces := table.DescribeKeyspaces(i.manifest.Catalog, i.manifest.Regions)
 	for prefix, source := range i.sources {
-		partition := kv.GetPartition([]byte(prefix))
-		for _, file := range i.files.findFiles(kv.PrefixSpan(source.prefix)) {
-			key := keyspaces.AlignKey(kv.AppendRoutingKey(nil, file.Start))
-			copy(key, prefix[:kv.KeyspacePrefixLength])
+		partition := kvkey.GetPartition([]byte(prefix))
+		for _, file := range i.files.findFiles(kvkey.PrefixSpan(source.prefix)) {
+			key := keyspaces.AlignKey(kvkey.AppendRoutingKey(nil, file.Start))
+			copy(key, prefix[:kvkey.KeyspacePrefixLength])
 			keys[partition] = append(keys[partition], weightedKey{key, int(file.ByteCount)})
 			totalBytes[partition] += int(file.ByteCount)
 		}
@@ -44,16 +45,16 @@ func (i *importer) placeStripes(ctx context.Context) (hasStripes bool) {
 	defer partitions.Wait()
 	for partition, keys := range keys {
 		maxBytes := getStripeBytes(totalBytes[partition])
-		if partition.Home == kv.GlobalHome || totalBytes[partition] <= maxBytes {
+		if partition.Home == clusterid.GlobalHome || totalBytes[partition] <= maxBytes {
 			continue
 		}
 		hasStripes = true
 		slices.SortFunc(keys, func(a, b weightedKey) int { return bytes.Compare(a.routingKey, b.routingKey) })
-		end := kv.PrefixSpan(keys[len(keys)-1].routingKey[:kv.KeyspacePrefixLength]).End
+		end := kvkey.PrefixSpan(keys[len(keys)-1].routingKey[:kvkey.KeyspacePrefixLength]).End
 		partitions.Go(func() {
 			for j, stripeBytes := 0, 0; j < len(keys) && ctx.Err() == nil; j++ {
 				if stripeBytes >= maxBytes && !bytes.Equal(keys[j-1].routingKey, keys[j].routingKey) {
-					i.service.Store.PlaceEmptySpan(ctx, kv.Span{Start: keys[j].routingKey, End: end})
+					i.service.Store.PlaceEmptySpan(ctx, kvkey.Span{Start: keys[j].routingKey, End: end})
 					stripeBytes = 0
 				}
 				stripeBytes += keys[j].byteCount
@@ -72,8 +73,8 @@ type partitionStripes struct {
 
 // maybeStartStripe precedes the commit of next.
 func (r *streamRestore) maybeStartStripe(ctx context.Context, next *batch, index *table.Index) {
-	partition := r.convertPartition(kv.GetPartition(next.prefix))
-	if partition.Home == kv.GlobalHome || len(next.entries) == 0 {
+	partition := r.convertPartition(kvkey.GetPartition(next.prefix))
+	if partition.Home == clusterid.GlobalHome || len(next.entries) == 0 {
 		return
 	}
 	if r.stripes[partition] == nil {
@@ -85,16 +86,16 @@ func (r *streamRestore) maybeStartStripe(ctx context.Context, next *batch, index
 	}
 	s.firstIndexes[index.Keyspace], s.maxKeyspace = index, max(s.maxKeyspace, index.Keyspace)
 	if s.stripeBytes >= getStripeBytes(s.earlierBytes) {
-		key := kv.AppendRoutingKey(nil, append(kv.AppendIndexPrefix(nil, partition, index.Keyspace, 0), next.entries[0].keySuffix...))
+		key := kvkey.AppendRoutingKey(nil, append(kvkey.AppendIndexPrefix(nil, partition, index.Keyspace, 0), next.entries[0].keySuffix...))
 		key = table.DescribeKeyspaces(r.manifest.Catalog, r.manifest.Regions).AlignKey(key)
-		span := kv.Span{Start: key, End: partition.RoutingSpan().End}
+		span := kvkey.Span{Start: key, End: partition.RoutingSpan().End}
 		if index.Keyspace < s.maxKeyspace {
-			span.End = kv.PrefixSpan(key[:kv.KeyspacePrefixLength]).End
+			span.End = kvkey.PrefixSpan(key[:kvkey.KeyspacePrefixLength]).End
 		}
 		r.service.Store.PlaceEmptySpan(ctx, span)
 		s.earlierBytes, s.stripeBytes = s.earlierBytes+s.stripeBytes, 0
 	}
 	for _, entry := range next.entries {
-		s.stripeBytes += kv.IndexPrefixLength + len(entry.keySuffix) + len(entry.row) + entryOverheadBytes
+		s.stripeBytes += kvkey.IndexPrefixLength + len(entry.keySuffix) + len(entry.row) + entryOverheadBytes
 	}
 }

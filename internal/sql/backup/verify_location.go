@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 )
 
@@ -46,10 +47,10 @@ func StreamRegion(ctx context.Context, description *jobspb.Location, region stri
 	writer, err := startStream(output, &manifest.Manifest)
 	home, _ := schema.FindRegion(manifest.Regions, region)
 	for i := 0; i < len(manifest.Files) && err == nil; i++ {
-		if file := &manifest.Files[i]; kv.GetPartition(file.Start).Home == home {
+		if file := &manifest.Files[i]; kvkey.GetPartition(file.Start).Home == home {
 			var builder batchBuilder
 			err = l.visitFile(ctx, manifest, file, func(pair kv.Pair) error {
-				return builder.addPair(kv.Pair{Key: replacePrefix(file.Start[:kv.IndexPrefixLength], pair.Key), Row: pair.Row}, writer)
+				return builder.addPair(kv.Pair{Key: replacePrefix(file.Start[:kvkey.IndexPrefixLength], pair.Key), Row: pair.Row}, writer)
 			})
 			if err == nil {
 				err = builder.flush(writer)

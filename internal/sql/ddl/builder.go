@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -18,7 +18,7 @@ type tableBuilder struct {
 	// change collects what the existing rows need.
 	change schema.Change
 	// fillDefaults has the default with which each column of change.Fill was added.
-	fillDefaults map[kv.ColumnID]string
+	fillDefaults map[kvrow.ColumnID]string
 	// constraintNames is valid during addConstraints, which frees no name.
 	constraintNames nameGenerator
 	// needsRewrite means that all indexes are built anew.
@@ -29,8 +29,8 @@ type tableBuilder struct {
 
 func (s *statement) editTable(original *schema.Table) *tableBuilder {
 	return &tableBuilder{statement: s, original: original, table: schema.Clone(original),
-		fillDefaults: map[kv.ColumnID]string{},
-		change:       schema.Change{Conversions: map[kv.ColumnID]string{}, Sequences: map[kv.ColumnID]*schema.Table{}}}
+		fillDefaults: map[kvrow.ColumnID]string{},
+		change:       schema.Change{Conversions: map[kvrow.ColumnID]string{}, Sequences: map[kvrow.ColumnID]*schema.Table{}}}
 }
 
 // buildTable returns the builder of a table from startRelation, which foreign keys can then name.
@@ -143,7 +143,7 @@ func (b *tableBuilder) isConstraintNameUsed(name string) bool {
 	return constraint != nil || index != nil
 }
 
-func (b *tableBuilder) listColumnNames(ids []kv.ColumnID) []string {
+func (b *tableBuilder) listColumnNames(ids []kvrow.ColumnID) []string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
 		names[i] = b.table.GetColumn(id).Name

@@ -5,20 +5,22 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
 // Releases up to 0.3.0 had no jobs. They kept a row in schema.CleanupIndex for each schema change in progress, with
 // these columns, and one for the storage of each drop or restore, in its columns of bytes.
 const (
-	cleanupTableColumn  kv.ColumnID = 2
-	cleanupChangeColumn kv.ColumnID = 3
+	cleanupTableColumn  kvrow.ColumnID = 2
+	cleanupChangeColumn kvrow.ColumnID = 3
 
 	maxConvertedRows = 64
 )
 
-func getCleanupSpan() kv.Span {
-	return kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
+func getCleanupSpan() kvkey.Span {
+	return kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.SchemaKeyspace, schema.CleanupIndex))
 }
 
 // convertCleanupRows rolls back those schema changes, whose statements are lost, and discards that storage.
@@ -27,7 +29,7 @@ func (m *Manager) convertCleanupRows(ctx context.Context) (err error) {
 		err = m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 			scans := []kv.Scan{{Span: getCleanupSpan(), Limit: maxConvertedRows}}
 			for !scans[0].Done && len(scans[0].Pairs) == 0 {
-				pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
+				pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
 			}
 			if isDone = len(scans[0].Pairs) == 0; isDone {
 				return
@@ -44,7 +46,7 @@ func (m *Manager) convertCleanupRows(ctx context.Context) (err error) {
 	return err
 }
 
-func convertCleanupRow(txn kv.Txn, editor *schema.Editor, row kv.Row) {
+func convertCleanupRow(txn kv.Txn, editor *schema.Editor, row kvrow.Row) {
 	if oid, isChange := row.GetInt(cleanupTableColumn); isChange {
 		changeID, _ := row.GetInt(cleanupChangeColumn)
 		removeChange(editor, schema.OID(oid), changeID)

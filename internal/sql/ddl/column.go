@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -234,7 +234,7 @@ func (b *tableBuilder) initializeExistingRows(column *schema.Column) {
 	}
 	encoded := choose(b.statement, func() string {
 		if missing := pgerror.Must(value.Eval(scope.NewState(b.Context))); !missing.IsNull() {
-			return string(types.AppendField(kv.NewRow(nil), column.ID, column.Type, missing))
+			return string(types.AppendField(kvrow.NewRow(nil), column.ID, column.Type, missing))
 		}
 		return ""
 	})
@@ -255,12 +255,12 @@ func (b *tableBuilder) dropNotNull(column *schema.Column) {
 	column.NotNull = false
 }
 
-func (b *tableBuilder) usesColumn(index *schema.Index, id kv.ColumnID) bool {
+func (b *tableBuilder) usesColumn(index *schema.Index, id kvrow.ColumnID) bool {
 	return slices.Contains(slices.Concat(index.ListColumnIDs(), index.Include, b.listExpressionColumns(index)), id)
 }
 
 // listExpressionColumns returns the columns that the expressions and the predicate of index use.
-func (b *tableBuilder) listExpressionColumns(index *schema.Index) []kv.ColumnID {
+func (b *tableBuilder) listExpressionColumns(index *schema.Index) []kvrow.ColumnID {
 	texts := []string{index.Predicate}
 	for _, column := range index.Columns {
 		texts = append(texts, column.Expression)
@@ -406,8 +406,8 @@ func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node
 
 // keepsColumnTypes reports whether the original table has the columns ids, with the same types and collations.
 // An expression over them is not validated again: an earlier release may have stored one that this one rejects.
-func (b *tableBuilder) keepsColumnTypes(ids []kv.ColumnID) bool {
-	return b.original != nil && !slices.ContainsFunc(ids, func(id kv.ColumnID) bool {
+func (b *tableBuilder) keepsColumnTypes(ids []kvrow.ColumnID) bool {
+	return b.original != nil && !slices.ContainsFunc(ids, func(id kvrow.ColumnID) bool {
 		old, column := b.original.GetColumn(id), b.table.GetColumn(id)
 		return old == nil || column == nil || !old.Type.IsExactly(column.Type) || old.Collation != column.Collation
 	})
@@ -422,7 +422,7 @@ func (b *tableBuilder) checkColumnTypes() {
 	}
 	for i := range b.table.Indexes {
 		index := &b.table.Indexes[i]
-		keyColumns := slices.DeleteFunc(index.ListColumnIDs(), func(id kv.ColumnID) bool { return id == 0 })
+		keyColumns := slices.DeleteFunc(index.ListColumnIDs(), func(id kvrow.ColumnID) bool { return id == 0 })
 		if !b.keepsColumnTypes(append(keyColumns, b.listExpressionColumns(index)...)) {
 			b.resolveIndexTypes(index)
 		}

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -53,7 +53,7 @@ func (b *tableBuilder) requireUnusedConstraintName(name string) {
 }
 
 func (b *tableBuilder) newConstraint(
-	definition *pg_query.Constraint, columns []kv.ColumnID, nameParts []string, label string,
+	definition *pg_query.Constraint, columns []kvrow.ColumnID, nameParts []string, label string,
 ) schema.Constraint {
 	name := definition.Conname
 	if name == "" {
@@ -77,7 +77,7 @@ func (b *tableBuilder) addCheck(definition *pg_query.Constraint) {
 }
 
 // resolveKeyColumns returns the distinct columns names of owner. usage completes the error message.
-func resolveKeyColumns(owner *schema.Table, names []*pg_query.Node, usage string) (ids []kv.ColumnID) {
+func resolveKeyColumns(owner *schema.Table, names []*pg_query.Node, usage string) (ids []kvrow.ColumnID) {
 	for _, name := range listStrings(names) {
 		ordinal := owner.FindColumn(name)
 		if ordinal < 0 {
@@ -199,7 +199,7 @@ func (b *tableBuilder) addForeignKey(definition *pg_query.Constraint) {
 	}
 	assignsColumns := key.OnUpdate != schema.NoAction && key.OnUpdate != schema.Restrict ||
 		key.OnDelete == schema.SetNull || key.OnDelete == schema.SetDefault
-	if assignsColumns && slices.ContainsFunc(columns, func(id kv.ColumnID) bool {
+	if assignsColumns && slices.ContainsFunc(columns, func(id kvrow.ColumnID) bool {
 		return b.table.GetColumn(id).Generated != ""
 	}) {
 		fail(pgerrcode.SyntaxError, "invalid action for foreign key constraint containing generated column")

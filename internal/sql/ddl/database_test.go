@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -18,7 +18,7 @@ func TestDatabaseInUseIsDroppedOnlyByForce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 		admin := cluster.Connect(1)
-		createAndConnect := func(node kv.NodeID) *pgx.Conn {
+		createAndConnect := func(node clusterid.NodeID) *pgx.Conn {
 			servertest.Execute(t, admin, "CREATE DATABASE shop OWNER clerk")
 			config := cluster.Connect(node).Config()
 			config.Database = "shop"
@@ -37,7 +37,7 @@ func TestDatabaseInUseIsDroppedOnlyByForce(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		defer owner.Close(t.Context())
 
-		for _, node := range []kv.NodeID{1, 3} {
+		for _, node := range []clusterid.NodeID{1, 3} {
 			user := createAndConnect(node)
 			expectCode(admin, "DROP DATABASE shop", pgerrcode.ObjectInUse)
 			expectCode(admin, "ALTER DATABASE shop RENAME TO store", pgerrcode.ObjectInUse)

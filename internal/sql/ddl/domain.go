@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -188,7 +189,7 @@ func (s *statement) validateDomainColumn(u *schema.UserType, condition string, u
 	test := pgerror.Must(scope.CompileStoredCondition(cmp.Or(condition, "value IS DISTINCT FROM NULL")))
 	layout, state := table.NewLayout(user, s.Environment.Regions), scope.NewState(s.Context)
 	decoder, row := layout.Primary().NewFullDecoder(), make([]types.Value, layout.Width)
-	pgerror.Raise(s.readAllRows(user)(kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) error {
+	pgerror.Raise(s.readAllRows(user)(kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
 		if err := decoder.Decode(pair.Key, pair.Row, row); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
@@ -108,8 +108,8 @@ func isFixedLiteral(expression exec.Expr) bool {
 }
 
 // listUsedColumns returns the columns of owner that the stored expressions name, in increasing order.
-func listUsedColumns(owner *schema.Table, texts ...string) []kv.ColumnID {
-	var ids []kv.ColumnID
+func listUsedColumns(owner *schema.Table, texts ...string) []kvrow.ColumnID {
+	var ids []kvrow.ColumnID
 	for _, text := range texts {
 		for _, name := range pgerror.Must(parse.ListColumnNames(text)) {
 			if ordinal := owner.FindColumn(name); ordinal >= 0 {

@@ -9,7 +9,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -63,7 +63,7 @@ func (s *statement) propagateFields(original, relation *schema.Table) {
 		s.checkExpandingViews(relation)
 	}
 	for _, old := range oldFields {
-		switch column := relation.GetColumn(kv.ColumnID(old.ID)); {
+		switch column := relation.GetColumn(kvrow.ColumnID(old.ID)); {
 		case column == nil:
 		case !column.Type.IsExactly(old.Type):
 			s.requireUnstoredRowType(relation)

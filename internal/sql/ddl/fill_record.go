@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
@@ -30,12 +32,12 @@ type Fill struct {
 	Conversion *dml.Conversion `json:"-"`
 }
 
-const fillDocumentColumn kv.ColumnID = 1
+const fillDocumentColumn kvrow.ColumnID = 1
 
 // getFillKey takes the first column that the change has filled.
-func getFillKey(target *schema.Table, filledColumn kv.ColumnID) []byte {
+func getFillKey(target *schema.Table, filledColumn kvrow.ColumnID) []byte {
 	id := int64(filledColumn)<<32 | int64(target.PrimaryIndex().StorageID)
-	return table.GetSystemKey(kv.UnleasedGlobal, schema.RewriteIndex, id)
+	return table.GetSystemKey(kvkey.UnleasedGlobal, schema.RewriteIndex, id)
 }
 
 // recordFill follows the statement's row work.
@@ -57,8 +59,8 @@ func (s *statement) recordFill() {
 		}
 	}
 	document := pgerror.Must(json.Marshal(&Fill{Source: source, Catalog: used.Catalog, Settings: inputs.Settings}))
-	row := kv.NewRow(nil).AppendBytes(fillDocumentColumn, document)
-	pgerror.Raise(s.Context.Txn.Put(getFillKey(target, source.Change.Fill[0]), row, kv.AllColumns))
+	row := kvrow.NewRow(nil).AppendBytes(fillDocumentColumn, document)
+	pgerror.Raise(s.Context.Txn.Put(getFillKey(target, source.Change.Fill[0]), row, kvrow.AllColumns))
 }
 
 // FillHistory holds all records, by Key.
@@ -66,8 +68,8 @@ type FillHistory map[string]*Fill
 
 func readFills(ctx context.Context, txn kv.Txn) FillHistory {
 	history := FillHistory{}
-	span := kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.RewriteIndex))
-	options := kv.ReadOptions{Columns: kv.AllColumns}
+	span := kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.SchemaKeyspace, schema.RewriteIndex))
+	options := kv.ReadOptions{Columns: kvrow.AllColumns}
 	pgerror.Raise(table.VisitPairs(ctx, txn, []kv.Scan{{Span: span}}, options, func(pair kv.Pair) error {
 		fill, fields := &Fill{Key: pair.Key}, pair.Row.Fields()
 		history[string(pair.Key)] = fill
@@ -79,7 +81,7 @@ func readFills(ctx context.Context, txn kv.Txn) FillHistory {
 
 // ListFills returns the fills that have led to the rows of relation, oldest first.
 func (h FillHistory) ListFills(relation *schema.Table) (fills []*Fill) {
-	for id := kv.ColumnID(1); id < relation.NextColumnID; id++ {
+	for id := kvrow.ColumnID(1); id < relation.NextColumnID; id++ {
 		if fill := h[string(getFillKey(relation, id))]; fill != nil {
 			fills = append(fills, fill)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/server/servertest"
@@ -22,7 +23,7 @@ type interleavingStore struct {
 }
 
 func newInterleavingStore(store *kvtest.Store) *interleavingStore {
-	return &interleavingStore{Store: store.NewGateway(kv.PrimaryRegion), turn: make(chan struct{}, 1)}
+	return &interleavingStore{Store: store.NewGateway(clusterid.PrimaryRegion), turn: make(chan struct{}, 1)}
 }
 
 func (s *interleavingStore) NewSession() kv.Session {

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -30,7 +31,7 @@ func ListStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 		}
 		for _, index := range dml.ListSortedIndexes(version, regions) {
 			for _, span := range index.ListSpans() {
-				storage = append(storage, kv.AppendDeletionLogKey(nil, span.Start))
+				storage = append(storage, kvkey.AppendDeletionLogKey(nil, span.Start))
 			}
 		}
 		for _, index := range table.NewLayout(version, regions).Indexes {
@@ -97,7 +98,7 @@ func (m *Manager) collectGarbage(ctx context.Context, job *jobs.Execution) error
 	}
 	var keys [][]byte
 	for _, prefixOrKey := range storage.Keys {
-		if len(prefixOrKey) > kv.IndexPrefixLength {
+		if len(prefixOrKey) > kvkey.IndexPrefixLength {
 			keys = append(keys, prefixOrKey)
 		} else if err := m.store.ClearIndex(ctx, prefixOrKey); err != nil {
 			return err

@@ -8,9 +8,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -62,13 +65,13 @@ func (m *Manager) discoverIndexUpgrades(ctx context.Context) error {
 	})
 }
 
-func listOutdatedHomes(index *schema.Index, homes []kv.RegionID) []kv.RegionID {
-	isUpgraded := func(home kv.RegionID) bool { return slices.Contains(index.UpgradedHomes, home) }
+func listOutdatedHomes(index *schema.Index, homes []clusterid.RegionID) []clusterid.RegionID {
+	isUpgraded := func(home clusterid.RegionID) bool { return slices.Contains(index.UpgradedHomes, home) }
 	return slices.DeleteFunc(slices.Clone(homes), isUpgraded)
 }
 
 func defineIndexUpgrade(
-	catalog *schema.Catalog, relation *schema.Table, index *schema.Index, homes []kv.RegionID,
+	catalog *schema.Catalog, relation *schema.Table, index *schema.Index, homes []clusterid.RegionID,
 ) jobs.Definition {
 	upgrade := &jobspb.IndexUpgrade{Table: relation.OID, StorageId: index.StorageID}
 	for _, home := range homes {
@@ -125,7 +128,7 @@ func (m *Manager) processUpgradeBatch(ctx context.Context, txn kv.Txn, batch *jo
 	pgerror.Raise(batch.DecodePayload(upgrade))
 	catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
 	layout, position := m.findUpgradedIndex(catalog, upgrade)
-	pairs := pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{Columns: kv.AllColumns}))
+	pairs := pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{Columns: kvrow.AllColumns}))
 	if layout == nil || len(pairs) == 0 {
 		return nil
 	} else if layout.Table.Change != nil {
@@ -141,7 +144,7 @@ func (m *Manager) processUpgradeBatch(ctx context.Context, txn kv.Txn, batch *jo
 	}[batch.Pass]
 	err := check(position, pairs)
 	batch.Counters[repairCounter], batch.Counters[violationCounter] = int64(checker.RepairCount), int64(len(checker.Violations))
-	batch.Counters[fmt.Sprint(incompleteCounter, kv.GetPartition(pairs[0].Key).Home)] = int64(len(checker.IncompleteIndexes))
+	batch.Counters[fmt.Sprint(incompleteCounter, kvkey.GetPartition(pairs[0].Key).Home)] = int64(len(checker.IncompleteIndexes))
 	return err
 }
 
@@ -156,7 +159,7 @@ func (m *Manager) publishUpgrade(ctx context.Context, txn kv.Txn, upgrade *jobsp
 	editor, upgraded := base.Edit(), schema.Clone(layout.Table)
 	index := &upgraded.Indexes[position]
 	for _, number := range upgrade.Homes {
-		home := kv.RegionID(number)
+		home := clusterid.RegionID(number)
 		index.UpgradedHomes = schema.SetMembership(index.UpgradedHomes, home, true)
 		if counters[fmt.Sprint(incompleteCounter, home)] > 0 {
 			homes := schema.SetMembership(upgraded.Damage.IncompleteHomes[index.StorageID], home, true)

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/pgwire/pgwiretest"
@@ -63,7 +64,7 @@ func TestStatementsDuringChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := kvtest.NewStore()
-				pausing := &pausingStore{Store: store.NewGateway(kv.PrimaryRegion), resumed: make(chan struct{})}
+				pausing := &pausingStore{Store: store.NewGateway(clusterid.PrimaryRegion), resumed: make(chan struct{})}
 				pausing.BeforeCommit = func() error { pausing.isPaused.Store(pausing.isArmed.Load()); return nil }
 				writer, changer := connect(t, store), connect(t, pausing)
 				servertest.Execute(t, writer, `CREATE TABLE t (id int PRIMARY KEY, code int); INSERT INTO t VALUES (1, 10), (2, 20);

@@ -3,7 +3,7 @@ package ddl
 import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -30,7 +30,7 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 	if like.Options&likeComments == 0 {
 		clearComments(source)
 	}
-	ids := map[kv.ColumnID]kv.ColumnID{}
+	ids := map[kvrow.ColumnID]kvrow.ColumnID{}
 	for _, column := range source.Columns {
 		if !column.Hidden {
 			ids[column.ID] = b.copyColumn(&column, like.Options).ID
@@ -89,7 +89,7 @@ func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema
 }
 
 // copyIndex adds index, a private copy, after translating its columns through ids.
-func (b *tableBuilder) copyIndex(index schema.Index, isPrimary bool, ids map[kv.ColumnID]kv.ColumnID) {
+func (b *tableBuilder) copyIndex(index schema.Index, isPrimary bool, ids map[kvrow.ColumnID]kvrow.ColumnID) {
 	copied := schema.Index{Columns: index.Columns, Unique: index.Unique, NullsNotDistinct: index.NullsNotDistinct, IsInverted: index.IsInverted,
 		Predicate: index.Predicate, Comment: index.Comment}
 	for i, part := range index.Columns {

@@ -10,7 +10,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -109,9 +110,9 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality {
 	if kind == schema.Global {
 		if parseBoolean("read_lease", b.getParameter("read_lease", "on")) {
-			return schema.Locality{Kind: kind, Partition: kv.LeasedGlobal}
+			return schema.Locality{Kind: kind, Partition: kvkey.LeasedGlobal}
 		}
-		return schema.Locality{Kind: kind, Partition: kv.UnleasedGlobal}
+		return schema.Locality{Kind: kind, Partition: kvkey.UnleasedGlobal}
 	}
 	text := b.getParameter("read_replicas", strconv.Itoa(defaultReadReplicas))
 	replicaCount, err := strconv.ParseUint(text, 10, 8)
@@ -119,10 +120,10 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 		fail(pgerrcode.InvalidParameterValue, `invalid read_replicas "%s"; valid values are 0 to %d`,
 			text, maxReadReplicas)
 	}
-	locality := schema.Locality{Kind: kind, Partition: kv.Partition{Class: uint8(replicaCount)}}
+	locality := schema.Locality{Kind: kind, Partition: kvkey.Partition{Class: uint8(replicaCount)}}
 	regions := b.Environment.Regions
 	if kind == schema.Regional {
-		region := b.getParameter("home_region", regions[kv.PrimaryRegion-1])
+		region := b.getParameter("home_region", regions[clusterid.PrimaryRegion-1])
 		home, exists := schema.FindRegion(regions, region)
 		if !exists {
 			pgerror.Raise(table.NewUnknownRegionError(region, regions))

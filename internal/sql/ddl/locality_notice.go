@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 )
@@ -70,7 +70,7 @@ func (b *tableBuilder) describeForeignKey(child *schema.Table, key schema.Foreig
 	return check, false
 }
 
-func formatColumnList(owner *schema.Table, ids []kv.ColumnID) string {
+func formatColumnList(owner *schema.Table, ids []kvrow.ColumnID) string {
 	var names []string
 	for _, id := range ids {
 		names = append(names, owner.GetColumn(id).Name)

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -113,7 +114,7 @@ func setStartTime(c *exec.Context, source *schema.Table) {
 }
 
 func drawsSequenceValues(source *schema.Table) bool {
-	return slices.ContainsFunc(source.Change.Fill, func(id kv.ColumnID) bool {
+	return slices.ContainsFunc(source.Change.Fill, func(id kvrow.ColumnID) bool {
 		return source.Change.Sequences[id] != nil || len(schema.ListDefaultSequences(source.GetColumn(id).Default)) > 0
 	})
 }
@@ -151,7 +152,7 @@ func (s *statement) publishChange(change *jobspb.SchemaChange, job *jobs.Executi
 	pgerror.Raise(job.CheckLease(s.Context.Ctx, s.Context.Txn))
 	source := requireChange(s.base, change.Table, job.GetID())
 	original := source.CloneWithoutChange()
-	original.NextColumnID = kv.ColumnID(change.NextColumnId)
+	original.NextColumnID = kvrow.ColumnID(change.NextColumnId)
 	s.editor.Put(original)
 	s.choices = decodeChoices(change.Choices)
 	s.editCatalog()
@@ -238,7 +239,7 @@ type orderedLockTxn struct {
 	lockSource func() error
 }
 
-func (t *orderedLockTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (t *orderedLockTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	if lockSource := t.lockSource; lockSource != nil && options.Lock != kv.NoLock {
 		t.lockSource = nil
 		if err := lockSource(); err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -31,7 +31,7 @@ func renameInColumnList(list, oldName, newName string) string {
 }
 
 // resolveRegionFrom returns the sorted columns of the parameter region_from, or nil.
-func (b *tableBuilder) resolveRegionFrom() (columns []kv.ColumnID) {
+func (b *tableBuilder) resolveRegionFrom() (columns []kvrow.ColumnID) {
 	if !hasParameter(b.table.Parameters, "region_from") {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (b *tableBuilder) isStoredConstraint(oid schema.OID) bool {
 }
 
 // resolveParentRegion returns the region column of the table that key references.
-func (b *tableBuilder) resolveParentRegion(key *schema.ForeignKey) kv.ColumnID {
+func (b *tableBuilder) resolveParentRegion(key *schema.ForeignKey) kvrow.ColumnID {
 	parent := b.getTable(key.Parent)
 	if parent.Change != nil && !key.SharesRegion() {
 		pgerror.Raise(errChangeInProgress)

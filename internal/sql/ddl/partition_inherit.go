@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -163,8 +163,8 @@ func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 	}
 }
 
-func mapColumnIDs(parent, partition *schema.Table) map[kv.ColumnID]kv.ColumnID {
-	ids := map[kv.ColumnID]kv.ColumnID{}
+func mapColumnIDs(parent, partition *schema.Table) map[kvrow.ColumnID]kvrow.ColumnID {
+	ids := map[kvrow.ColumnID]kvrow.ColumnID{}
 	for i, ordinal := range parent.MapColumns(partition) {
 		if ordinal >= 0 {
 			ids[parent.Columns[i].ID] = partition.Columns[ordinal].ID
@@ -173,7 +173,7 @@ func mapColumnIDs(parent, partition *schema.Table) map[kv.ColumnID]kv.ColumnID {
 	return ids
 }
 
-func translateIDs(source []kv.ColumnID, ids map[kv.ColumnID]kv.ColumnID) (translated []kv.ColumnID) {
+func translateIDs(source []kvrow.ColumnID, ids map[kvrow.ColumnID]kvrow.ColumnID) (translated []kvrow.ColumnID) {
 	for _, id := range source {
 		translated = append(translated, ids[id])
 	}
@@ -201,7 +201,7 @@ func (b *tableBuilder) inheritObjects(parent, old *schema.Table) {
 	b.updatePartitionCheck(parent)
 }
 
-func (b *tableBuilder) inheritIndexes(parent, old *schema.Table, ids map[kv.ColumnID]kv.ColumnID) {
+func (b *tableBuilder) inheritIndexes(parent, old *schema.Table, ids map[kvrow.ColumnID]kvrow.ColumnID) {
 	hasIndex := func(t *schema.Table, oid schema.OID) bool {
 		return slices.ContainsFunc(t.Indexes, func(index schema.Index) bool { return index.OID == oid })
 	}
@@ -226,7 +226,7 @@ func (b *tableBuilder) inheritIndexes(parent, old *schema.Table, ids map[kv.Colu
 	}
 }
 
-func (b *tableBuilder) inheritChecks(parent *schema.Table, ids map[kv.ColumnID]kv.ColumnID) {
+func (b *tableBuilder) inheritChecks(parent *schema.Table, ids map[kvrow.ColumnID]kvrow.ColumnID) {
 	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(own schema.Check) bool {
 		return own.Inherited != 0 && !slices.ContainsFunc(parent.Checks, func(model schema.Check) bool { return model.OID == own.Inherited })
 	})
@@ -248,7 +248,7 @@ func (b *tableBuilder) inheritChecks(parent *schema.Table, ids map[kv.ColumnID]k
 	}
 }
 
-func (b *tableBuilder) inheritForeignKeys(parent *schema.Table, ids map[kv.ColumnID]kv.ColumnID) {
+func (b *tableBuilder) inheritForeignKeys(parent *schema.Table, ids map[kvrow.ColumnID]kvrow.ColumnID) {
 	b.table.ForeignKeys = slices.DeleteFunc(b.table.ForeignKeys, func(own schema.ForeignKey) bool {
 		return own.Inherited != 0 && !slices.ContainsFunc(parent.ForeignKeys, func(model schema.ForeignKey) bool { return model.OID == own.Inherited })
 	})
@@ -271,7 +271,7 @@ func (b *tableBuilder) inheritForeignKeys(parent *schema.Table, ids map[kv.Colum
 	}
 }
 
-func (b *tableBuilder) inheritTriggers(parent, old *schema.Table, ids map[kv.ColumnID]kv.ColumnID) {
+func (b *tableBuilder) inheritTriggers(parent, old *schema.Table, ids map[kvrow.ColumnID]kvrow.ColumnID) {
 	existing := slices.Clone(b.table.Triggers)
 	b.table.Triggers = slices.DeleteFunc(b.table.Triggers, func(own *schema.Trigger) bool { return own.Inherited != 0 })
 	for _, copied := range schema.Clone(parent).Triggers {

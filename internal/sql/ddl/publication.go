@@ -8,7 +8,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -273,13 +273,13 @@ func (s *statement) unpublishNamespace(namespace schema.OID) {
 }
 
 // listEntriesOnColumn returns the memberships whose column list or row filter has the column id.
-func (b *tableBuilder) listEntriesOnColumn(id kv.ColumnID) []schema.PublicationEntry {
+func (b *tableBuilder) listEntriesOnColumn(id kvrow.ColumnID) []schema.PublicationEntry {
 	return slices.DeleteFunc(slices.Clone(b.table.Publications), func(entry schema.PublicationEntry) bool {
 		return !slices.Contains(entry.Columns, id) && (entry.Filter == "" || !slices.Contains(listUsedColumns(b.table, entry.Filter), id))
 	})
 }
 
-func (b *tableBuilder) dropEntriesOnColumn(id kv.ColumnID, d *dropper) {
+func (b *tableBuilder) dropEntriesOnColumn(id kvrow.ColumnID, d *dropper) {
 	for _, entry := range b.listEntriesOnColumn(id) {
 		d.requireCascade("publication of table " + b.table.Name + " in publication " + b.editor.GetDescriptor(entry.Publication).GetObject().Name)
 		removePublicationEntry(b.table, entry.Publication)

@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -15,7 +16,7 @@ import (
 func FinishGlobalRecovery(
 	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, loggedFenceTimes []hlc.Timestamp, needsRepair bool,
 ) (sequences []string, err error) {
-	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
+	m := NewRegionEditor(store, new(schema.Cache), clusterid.PrimaryRegion).manager
 	err = m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
 		sequences = nil
 		for _, relation := range editor.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {

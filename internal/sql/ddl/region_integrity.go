@@ -9,8 +9,11 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -59,7 +62,7 @@ func (e *RegionEditor) RollBackChanges(ctx context.Context) error {
 // integrityPass is one check of the entries in span, which belong to relation.
 type integrityPass struct {
 	relation *schema.Table
-	span     kv.Span
+	span     kvkey.Span
 	check    func(*dml.IntegrityChecker, []kv.Pair) error
 }
 
@@ -152,7 +155,7 @@ func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
 	homes := child.Homes
 	position := slices.Index(key.ParentColumns, parent.Table.Locality.RegionColumn)
 	if position >= 0 && key.Columns[position] == child.Table.Locality.RegionColumn {
-		homes = []kv.RegionID{e.region} // A child has the home of its parent.
+		homes = []clusterid.RegionID{e.region} // A child has the home of its parent.
 	}
 	for _, home := range homes {
 		passes = append(passes, integrityPass{child.Table, child.Primary().GetHomeSpan(home),
@@ -175,12 +178,12 @@ func (e *RegionEditor) checkNextPage(
 		defer execution.Host.RestrictTo(pass.relation.Owner)()
 		checker = pgerror.Must(dml.NewIntegrityChecker(environment, execution, pass.relation))
 		scans[0] = kv.Scan{Span: pass.span, Limit: integrityPageRows}
-		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
+		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
 		pgerror.Raise(pass.check(checker, scans[0].Pairs))
 	})
 	pass.span = scans[0].Span
 	if scans[0].Done {
-		pass.span = kv.Span{}
+		pass.span = kvkey.Span{}
 	}
 	return checker, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -25,7 +26,7 @@ var errConcurrentRegionChange = pgerror.New(pgerrcode.ObjectInUse,
 // RegionEditor changes whether one region can hold rows. After any failure, a method can be called again.
 type RegionEditor struct {
 	manager *Manager
-	region  kv.RegionID
+	region  clusterid.RegionID
 	name    string
 	// Job, unless nil, is the job whose lease each change of the state checks. Drop requires it.
 	Job *jobs.Execution
@@ -34,7 +35,7 @@ type RegionEditor struct {
 }
 
 // NewRegionEditor returns the editor of region, which the topology must know.
-func NewRegionEditor(store kv.Store, catalogs *schema.Cache, region kv.RegionID) *RegionEditor {
+func NewRegionEditor(store kv.Store, catalogs *schema.Cache, region clusterid.RegionID) *RegionEditor {
 	return &RegionEditor{manager: NewManager(Config{Store: store, Catalogs: catalogs}), region: region, name: store.GetRegionName(region)}
 }
 

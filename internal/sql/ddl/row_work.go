@@ -7,6 +7,8 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -82,13 +84,13 @@ func (b *tableBuilder) planRowWork() {
 	b.rowWork = work
 }
 
-func (b *tableBuilder) isConverted(id kv.ColumnID) bool { return b.change.Conversions[id] != "" }
+func (b *tableBuilder) isConverted(id kvrow.ColumnID) bool { return b.change.Conversions[id] != "" }
 
 // planValidation adds key, a foreign key of the new descriptor, to work unless it holds already.
 func (b *tableBuilder) planValidation(work *rowWork, key schema.ForeignKey) {
 	old := b.original
-	hasNewValues := func(id kv.ColumnID) bool { return b.isConverted(id) || old.GetColumn(id) == nil }
-	isAllNull := func(id kv.ColumnID) bool {
+	hasNewValues := func(id kvrow.ColumnID) bool { return b.isConverted(id) || old.GetColumn(id) == nil }
+	isAllNull := func(id kvrow.ColumnID) bool {
 		column := b.table.GetColumn(id)
 		return old.GetColumn(id) == nil && column.Missing == nil && column.Generated == "" &&
 			!slices.Contains(b.change.Fill, id)
@@ -136,7 +138,7 @@ func (s *statement) readAllRows(source *schema.Table) dml.RowReader {
 	}
 }
 
-func listRowSpans(source *schema.Table, regions []string) []kv.Span {
+func listRowSpans(source *schema.Table, regions []string) []kvkey.Span {
 	return table.NewLayout(source, regions).Primary().ListSpans()
 }
 

@@ -7,7 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -168,7 +168,7 @@ func (b *tableBuilder) findOwnedSequence(column *schema.Column) *schema.Table {
 	return nil
 }
 
-func (b *tableBuilder) dropOwnedSequences(column kv.ColumnID, d *dropper) {
+func (b *tableBuilder) dropOwnedSequences(column kvrow.ColumnID, d *dropper) {
 	for _, relation := range b.editor.ListOwnedSequences(b.table.OID) {
 		if relation.Sequence.OwnerColumn == column {
 			b.dropOwnedSequence(relation, d)

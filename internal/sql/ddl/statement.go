@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -161,10 +163,10 @@ func (s *statement) ensurePartitions() {
 
 // EnsurePartitions creates the regional partitions that relations need in regions.
 func EnsurePartitions(ctx context.Context, store kv.Store, relations []*schema.Table, regions []string) error {
-	var partitions []kv.Partition
+	var partitions []kvkey.Partition
 	for _, relation := range relations {
 		for _, partition := range table.NewLayout(relation, regions).ListPartitions() {
-			if partition.Home != kv.GlobalHome && !slices.Contains(partitions, partition) {
+			if partition.Home != clusterid.GlobalHome && !slices.Contains(partitions, partition) {
 				partitions = append(partitions, partition)
 			}
 		}

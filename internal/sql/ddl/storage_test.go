@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -31,9 +32,9 @@ func loadTable(t *testing.T, store kv.Store) (loaded *schema.Table) {
 	return loaded
 }
 
-func readEntries(t *testing.T, txn kv.Txn, index *table.Index) map[string]kv.Row {
-	entries := map[string]kv.Row{}
-	pgerror.Raise(table.VisitPairs(t.Context(), txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) error {
+func readEntries(t *testing.T, txn kv.Txn, index *table.Index) map[string]kvrow.Row {
+	entries := map[string]kvrow.Row{}
+	pgerror.Raise(table.VisitPairs(t.Context(), txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
 		entries[string(pair.Key)] = pair.Row
 		return nil
 	}))

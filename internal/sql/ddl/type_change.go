@@ -5,7 +5,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -17,7 +17,7 @@ import (
 
 // invalidateExpressions rebuilds the indexes and validates the checks whose expressions use the column id.
 // Its values stay, but an operator of its new type can give another result for them.
-func (b *tableBuilder) invalidateExpressions(id kv.ColumnID) {
+func (b *tableBuilder) invalidateExpressions(id kvrow.ColumnID) {
 	for i := range b.table.Indexes {
 		if index := &b.table.Indexes[i]; slices.Contains(b.listExpressionColumns(index), id) {
 			index.StorageID = 0
@@ -31,7 +31,7 @@ func (b *tableBuilder) invalidateExpressions(id kv.ColumnID) {
 }
 
 // keepLiteralTypes gives a cast to each literal or operand whose type would otherwise follow that of the column id.
-func (b *tableBuilder) keepLiteralTypes(id kv.ColumnID) {
+func (b *tableBuilder) keepLiteralTypes(id kvrow.ColumnID) {
 	for _, text := range listRowExpressions(b.table) {
 		if !slices.Contains(listUsedColumns(b.table, *text), id) {
 			continue

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -121,7 +121,7 @@ func listAliasedJoins(query *pg_query.Node) []*pg_query.JoinExpr {
 }
 
 // dropColumnFromJoinAliases removes the aliases that the joins of views give to the column id, which no view uses.
-func (b *tableBuilder) dropColumnFromJoinAliases(id kv.ColumnID) {
+func (b *tableBuilder) dropColumnFromJoinAliases(id kvrow.ColumnID) {
 	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
 		query := pgerror.Must(parse.ParseOne(view.Query)).Node
 		joins := listAliasedJoins(query)
@@ -136,10 +136,10 @@ func (b *tableBuilder) dropColumnFromJoinAliases(id kv.ColumnID) {
 		for i, join := range joins {
 			columns := slices.DeleteFunc(origins[baseJoins[i]], func(column exec.Column) bool {
 				owner := b.getTable(column.TableOID) // The statement may already have dropped other columns.
-				return owner != nil && owner.Kind == schema.TableKind && owner.GetColumn(kv.ColumnID(column.Number)) == nil
+				return owner != nil && owner.Kind == schema.TableKind && owner.GetColumn(kvrow.ColumnID(column.Number)) == nil
 			})
 			for position, column := range slices.Backward(columns) {
-				if position < len(join.Alias.Colnames) && column.TableOID == b.table.OID && kv.ColumnID(column.Number) == id {
+				if position < len(join.Alias.Colnames) && column.TableOID == b.table.OID && kvrow.ColumnID(column.Number) == id {
 					join.Alias.Colnames = slices.Delete(join.Alias.Colnames, position, position+1)
 				}
 			}
@@ -165,7 +165,7 @@ func (s *statement) addColumnToJoinAliases(query *pg_query.Node, relation *schem
 		}
 		pending = slices.Delete(pending, index, index+1)
 		for position, column := range columns {
-			if position < len(join.Alias.Colnames) && column.TableOID == relation.OID && kv.ColumnID(column.Number) == added.ID {
+			if position < len(join.Alias.Colnames) && column.TableOID == relation.OID && kvrow.ColumnID(column.Number) == added.ID {
 				name := generateName(newName, nil, "unused", func(name string) bool { return containsName(adjusted, name) })
 				join.Alias.Colnames = slices.Insert(join.Alias.Colnames, position, pg_query.MakeStrNode(name))
 			}

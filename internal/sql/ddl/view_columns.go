@@ -6,7 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -308,12 +308,12 @@ func containsName(query *pg_query.Node, names ...string) bool {
 }
 
 // listViewsOnColumn returns the views that use the column id of relation.
-func (s *statement) listViewsOnColumn(relation *schema.Table, id kv.ColumnID) []*schema.Table {
+func (s *statement) listViewsOnColumn(relation *schema.Table, id kvrow.ColumnID) []*schema.Table {
 	return slices.DeleteFunc(s.listDependents(relation.OID, schema.ViewKind), func(view *schema.Table) bool {
 		isUsed := false
 		pgerror.Raise(s.compileBaseQuery(s.base.GetTable(view.OID).Query, func(environment *plan.Environment) {
 			environment.OnColumnUse = func(tableOID uint32, number int16) {
-				isUsed = isUsed || tableOID == relation.OID && kv.ColumnID(number) == id
+				isUsed = isUsed || tableOID == relation.OID && kvrow.ColumnID(number) == id
 			}
 		}))
 		return !isUsed

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
@@ -65,7 +66,7 @@ func (w *writer) findEnclosingKey(index *indexRule) *foreignKey {
 		ordinals = append(ordinals, column.Ordinal)
 		isOutside := func(ordinal int) bool { return !slices.Contains(ordinals, ordinal) }
 		for _, key := range w.foreignKeys {
-			isRegional := key.parentIndex.Layout.Homes[0] != kv.GlobalHome
+			isRegional := key.parentIndex.Layout.Homes[0] != clusterid.GlobalHome
 			if isRegional && key.holdsForStoredRows() && !slices.ContainsFunc(key.childOrdinals, isOutside) {
 				return key
 			}
@@ -90,7 +91,7 @@ type commonParent struct {
 }
 
 // addChild is called for a key of row, in index and in home, that the next Get will read.
-func (p *commonParent) addChild(index *indexRule, row []types.Value, home kv.RegionID) {
+func (p *commonParent) addChild(index *indexRule, row []types.Value, home clusterid.RegionID) {
 	key := index.enclosingKey
 	if key == nil || countNulls(row, key.childOrdinals) > 0 {
 		return
@@ -115,5 +116,5 @@ func (p *commonParent) takeKey(keyCount int) string {
 	if !isCommon {
 		return ""
 	}
-	return kv.ViewKey(p.key)
+	return kvkey.ViewKey(p.key)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -100,7 +102,7 @@ func (w *writer) addDerivedOrdinals(ordinals []int) []int {
 
 // canCause reports whether deleting a row, or else assigning the columns at ordinals, can be event for key.
 func (w *writer) canCause(event parentEvent, key *schema.ForeignKey, isDelete bool, ordinals []int) bool {
-	isAssigned := func(id kv.ColumnID) bool { return slices.Contains(ordinals, w.table.GetOrdinal(id)) }
+	isAssigned := func(id kvrow.ColumnID) bool { return slices.Contains(ordinals, w.table.GetOrdinal(id)) }
 	switch event {
 	case parentKeyChanged:
 		return slices.ContainsFunc(key.ParentColumns, isAssigned)
@@ -236,7 +238,7 @@ func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit 
 		for _, home := range r.childPrefix.listHomes(values) {
 			buffer = r.childPrefix.appendKey(buffer[:0], home, values)
 			if _, isNew := prefixes.add(buffer); isNew {
-				scans = append(scans, kv.Scan{Span: kv.PrefixSpan(buffer)})
+				scans = append(scans, kv.Scan{Span: kvkey.PrefixSpan(buffer)})
 			}
 		}
 	}

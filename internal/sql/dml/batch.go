@@ -7,7 +7,10 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/inverted"
 	"regionsql/internal/sql/table"
@@ -72,7 +75,7 @@ type batch struct {
 type uniqueEntry struct {
 	isKnown, isPresent bool
 	// stored is the value that was read, unless the batch has written the key since.
-	stored kv.Row
+	stored kvrow.Row
 	// claimant is set if the batch assumed that the key was absent. The other fields describe the error.
 	claimant    *indexRule
 	claimValues []types.Value
@@ -82,7 +85,7 @@ type uniqueEntry struct {
 // pendingWrite is a Put, or a Delete if valueLength is zero.
 type pendingWrite struct {
 	keyLength, valueLength int
-	changed                kv.ColumnSet
+	changed                kvrow.ColumnSet
 }
 
 func (w *writer) getBatch(s *exec.State) *batch {
@@ -114,7 +117,7 @@ func (b *batch) reset() {
 }
 
 // trackRow adds row, which may be nil, to writtenRows and returns the memory that this takes.
-func (b *batch) trackRow(row []types.Value, home kv.RegionID) (byteCount int) {
+func (b *batch) trackRow(row []types.Value, home clusterid.RegionID) (byteCount int) {
 	if row == nil {
 		return 0
 	}
@@ -137,7 +140,7 @@ func (b *batch) getPrimaryKey(row []types.Value) []byte {
 func (b *batch) readCurrentRow(primaryKey []byte) ([]types.Value, error) {
 	var key keySet
 	key.add(primaryKey)
-	stored, err := key.fetch(b.state, 0, kv.ReadOptions{Columns: kv.AllColumns})
+	stored, err := key.fetch(b.state, 0, kv.ReadOptions{Columns: kvrow.AllColumns})
 	if err != nil || stored[0] == nil {
 		return nil, err
 	}
@@ -150,9 +153,9 @@ func (b *batch) hasWritten(row []types.Value) bool {
 	return b.tracksRows && b.writtenRows.find(b.getPrimaryKey(row)) >= 0
 }
 
-func (b *batch) findChangedColumns(oldRow, newRow []types.Value) (changed kv.ColumnSet) {
+func (b *batch) findChangedColumns(oldRow, newRow []types.Value) (changed kvrow.ColumnSet) {
 	if oldRow == nil || newRow == nil {
-		return kv.AllColumns
+		return kvrow.AllColumns
 	}
 	for ordinal := range b.table.Columns {
 		column := &b.table.Columns[ordinal]
@@ -212,7 +215,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 		return nil
 	}
 	if hadEntry {
-		b.bufferWrite(b.oldKey, nil, kv.AllColumns)
+		b.bufferWrite(b.oldKey, nil, kvrow.AllColumns)
 		// A batch that only deletes rows claims no keys, and so need not record the free ones.
 		if index.Unique && b.writesNewRows {
 			entry := b.getEntry(b.oldKey)
@@ -222,7 +225,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	if !hasEntry {
 		return nil
 	}
-	b.bufferWrite(b.newKey, b.value, kv.AllColumns)
+	b.bufferWrite(b.newKey, b.value, kvrow.AllColumns)
 	if !index.IsUniqueKey(change.newRow) {
 		return nil
 	}
@@ -230,7 +233,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	if isFresh && b.uniqueKeys.find(b.newKey) < 0 {
 		b.freshKeyCount++
 	}
-	isMoved := hadEntry && bytes.Equal(b.oldKey[kv.IndexPrefixLength:], b.newKey[kv.IndexPrefixLength:])
+	isMoved := hadEntry && bytes.Equal(b.oldKey[kvkey.IndexPrefixLength:], b.newKey[kvkey.IndexPrefixLength:])
 	if !isMoved && change.origins.drawn&index.bit == 0 && index.HasSerialRecord() {
 		if err := b.markExplicitKey(index, change.newRow); err != nil {
 			return err
@@ -239,7 +242,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	return b.claimKey(index, change.newRow, b.listCompetingHomes(index, isFresh || isMoved))
 }
 
-func (b *batch) bufferWrite(key, value []byte, changed kv.ColumnSet) {
+func (b *batch) bufferWrite(key, value []byte, changed kvrow.ColumnSet) {
 	b.writeBuffer = append(append(memory.GrowByDoubling(b.writeBuffer, len(key)+len(value)), key...), value...)
 	b.writes = append(memory.GrowByDoubling(b.writes, 1), pendingWrite{len(key), len(value), changed})
 }
@@ -259,7 +262,7 @@ func visitKeyInHomes(index *table.Index, key []byte, homes homeSet, visit func(k
 	if !visit(key) || !index.SpansHomes || homes == 0 {
 		return
 	}
-	ownHome := kv.GetPartition(key).Home
+	ownHome := kvkey.GetPartition(key).Home
 	for _, home := range index.Layout.Homes {
 		if index.AppendPrefix(key[:0], home); home != ownHome && homes.contains(home) && !visit(key) {
 			break
@@ -278,10 +281,10 @@ func visitCompetingKeys(index *table.Index, key []byte, ownHomeOnly bool, visit 
 }
 
 // findBufferedHome returns the home in which a row of the batch has key, which belongs to a unique index.
-func (b *batch) findBufferedHome(index *table.Index, key []byte) (home kv.RegionID, isFound bool) {
+func (b *batch) findBufferedHome(index *table.Index, key []byte) (home clusterid.RegionID, isFound bool) {
 	visitKeyInHomes(index, key, allHomes, func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
-		home, isFound = kv.GetPartition(key).Home, position >= 0 && b.uniqueEntries[position].isPresent
+		home, isFound = kvkey.GetPartition(key).Home, position >= 0 && b.uniqueEntries[position].isPresent
 		return !isFound
 	})
 	return home, isFound
@@ -296,7 +299,7 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (er
 		entry := b.getEntry(key)
 		if !entry.isKnown {
 			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount}, true
-			b.commonParent.addChild(index, row, kv.GetPartition(key).Home)
+			b.commonParent.addChild(index, row, kvkey.GetPartition(key).Home)
 		}
 		if entry.isPresent {
 			err = b.newUniqueError(b.state, index, values, false)

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
@@ -17,16 +19,16 @@ import (
 // measures the SQL layer only.
 type replayingTxn struct {
 	kv.Txn
-	rows        map[string]kv.Row
+	rows        map[string]kvrow.Row
 	scan        kv.Scan
-	lastChanged kv.ColumnSet
+	lastChanged kvrow.ColumnSet
 }
 
-func (t *replayingTxn) Get(ctx context.Context, keys [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+func (t *replayingTxn) Get(ctx context.Context, keys [][]byte, _ kv.ReadOptions, rows []kvrow.Row) error {
 	for i, key := range keys {
 		var isKnown bool
 		if rows[i], isKnown = t.rows[string(key)]; !isKnown {
-			pgerror.Raise(t.Txn.Get(ctx, keys[i:i+1], kv.ReadOptions{Columns: kv.AllColumns}, rows[i:i+1]))
+			pgerror.Raise(t.Txn.Get(ctx, keys[i:i+1], kv.ReadOptions{Columns: kvrow.AllColumns}, rows[i:i+1]))
 			t.rows[string(key)] = rows[i]
 		}
 	}
@@ -35,14 +37,14 @@ func (t *replayingTxn) Get(ctx context.Context, keys [][]byte, _ kv.ReadOptions,
 
 func (t *replayingTxn) Scan(ctx context.Context, scans []kv.Scan, _ kv.ReadOptions) error {
 	if !t.scan.Done {
-		pgerror.Raise(t.Txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
+		pgerror.Raise(t.Txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
 		t.scan = scans[0]
 	}
 	scans[0] = t.scan
 	return nil
 }
 
-func (t *replayingTxn) Put(_ []byte, _ kv.Row, changed kv.ColumnSet) error {
+func (t *replayingTxn) Put(_ []byte, _ kvrow.Row, changed kvrow.ColumnSet) error {
 	t.lastChanged = changed
 	return nil
 }
@@ -56,12 +58,12 @@ func (t *replayingTxn) Add(context.Context, *kv.Escrow) (kv.EscrowResult, error)
 // prepareStatement returns a function that executes text on shopSchema.
 func prepareStatement(t testing.TB, text string) (txn *replayingTxn, execute func()) {
 	store, _ := openDatabase(t, shopSchema)
-	txn = &replayingTxn{Txn: store.Begin(kv.TxnOptions{}), rows: map[string]kv.Row{}}
+	txn = &replayingTxn{Txn: store.Begin(kv.TxnOptions{}), rows: map[string]kvrow.Row{}}
 	txn.BeginStatement(kv.StatementOptions{})
 	environment := &plan.Environment{Catalog: pgerror.Must(new(schema.Cache).GetCatalog(t.Context(), txn.Txn)), Database: schema.DefaultDatabaseName,
 		User: schema.RootRoleOID, SearchPath: []string{schema.PublicNamespaceName}, Regions: store.InitialRegions(), CompileMutation: dml.Compile}
 	statement := pgerror.Must(plan.Compile(environment, pgerror.Must(parse.ParseOne(text)).Node, nil))
-	c := &exec.Context{Txn: txn, Regions: store.InitialRegions(), LocalRegion: kv.PrimaryRegion}
+	c := &exec.Context{Txn: txn, Regions: store.InitialRegions(), LocalRegion: clusterid.PrimaryRegion}
 	c.Ctx = t.Context()
 	return txn, func() {
 		cursor := pgerror.Must(statement.Start(c, nil))
@@ -75,7 +77,7 @@ func prepareStatement(t testing.TB, text string) (txn *replayingTxn, execute fun
 func TestUpdateReportsOnlyChangedColumns(t *testing.T) {
 	txn, execute := prepareStatement(t, "UPDATE stock SET warehouse = 2, reserved = 0 WHERE region = 'us-east' AND sku = 1")
 	execute()
-	if expected := kv.ColumnID(3).Set(); txn.lastChanged != expected {
+	if expected := kvrow.ColumnID(3).Set(); txn.lastChanged != expected {
 		t.Errorf("changed columns are %b, expected %b", txn.lastChanged, expected)
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -24,14 +26,14 @@ type recordingTxn struct {
 	pairs []kv.Pair
 }
 
-func (t *recordingTxn) Get(_ context.Context, _ [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+func (t *recordingTxn) Get(_ context.Context, _ [][]byte, _ kv.ReadOptions, rows []kvrow.Row) error {
 	clear(rows)
 	return nil
 }
 
 func (*recordingTxn) Delete([]byte) error { return nil }
 
-func (t *recordingTxn) Put(key []byte, row kv.Row, _ kv.ColumnSet) error {
+func (t *recordingTxn) Put(key []byte, row kvrow.Row, _ kvrow.ColumnSet) error {
 	t.pairs = append(t.pairs, kv.Pair{Key: bytes.Clone(key), Row: bytes.Clone(row)})
 	return nil
 }
@@ -67,7 +69,7 @@ func NewConversion(settings map[string]string) *Conversion {
 }
 
 func isEntryOf(index *table.Index, pair kv.Pair) bool {
-	return bytes.HasPrefix(pair.Key, index.AppendPrefix(nil, kv.GetPartition(pair.Key).Home))
+	return bytes.HasPrefix(pair.Key, index.AppendPrefix(nil, kvkey.GetPartition(pair.Key).Home))
 }
 
 // ConversionFailure describes a row for which a schema change fails.

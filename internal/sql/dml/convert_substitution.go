@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -17,9 +17,9 @@ type substitution struct {
 	applyTo     func(source *schema.Table)
 }
 
-func setConversion(source *schema.Table, id kv.ColumnID, expression string) {
+func setConversion(source *schema.Table, id kvrow.ColumnID, expression string) {
 	if source.Change.Conversions == nil {
-		source.Change.Conversions = map[kv.ColumnID]string{}
+		source.Change.Conversions = map[kvrow.ColumnID]string{}
 	}
 	source.Change.Conversions[id] = expression
 }
@@ -30,7 +30,7 @@ func listSubstitutions(source *schema.Table) (substitutions []substitution) {
 		if id := column.ID; slices.Contains(source.Change.Fill, id) {
 			storeNull := func(source *schema.Table) {
 				change := source.Change
-				change.Fill = slices.DeleteFunc(change.Fill, func(filled kv.ColumnID) bool { return filled == id })
+				change.Fill = slices.DeleteFunc(change.Fill, func(filled kvrow.ColumnID) bool { return filled == id })
 				change.Target.GetColumn(id).Generated = ""
 				setConversion(source, id, "NULL")
 			}

@@ -7,7 +7,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -50,7 +52,7 @@ func exemptMovedRow(w *rowWriter, key *foreignKey, update *rowChange) error {
 		return nil
 	}
 	primaryKey := w.getPrimaryKey(update.newRow)
-	if !w.state.Txn.HasWritten(primaryKey, kv.AllColumns) {
+	if !w.state.Txn.HasWritten(primaryKey, kvrow.AllColumns) {
 		return nil
 	}
 	return deferCheck(w.state, parentCheck{foreignKey: key}, slices.Clone(primaryKey))
@@ -67,7 +69,7 @@ func (r *checkedRows) add(child *writer, deferred exec.DeferredKey) {
 	key := deferred.PrimaryKey
 	r.primaryKeys[string(key)] = deferred.Values != nil
 	r.hasAllRows = r.hasAllRows || key == nil ||
-		!bytes.HasPrefix(key, child.layout.Primary().AppendPrefix(nil, kv.GetPartition(key).Home))
+		!bytes.HasPrefix(key, child.layout.Primary().AppendPrefix(nil, kvkey.GetPartition(key).Home))
 }
 
 // VerifyDeferredKeys checks those of c.DeferredKeys that modes does not defer. It looks at the current
@@ -95,7 +97,7 @@ func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes ex
 		// After a rollback to a savepoint, another constraint can have the same OID.
 		if len(key.childOrdinals) == len(deferred.Values) {
 			checks.add(s, parentCheck{foreignKey: key, values: deferred.Values, isRemoval: deferred.IsRemoval},
-				kv.GlobalHome)
+				clusterid.GlobalHome)
 		}
 		if key.NotValid && !deferred.IsRemoval {
 			if checked[key] == nil {

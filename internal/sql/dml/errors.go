@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -35,7 +35,7 @@ func formatKey(s *exec.State, owner *schema.Table, columns []schema.IndexColumn,
 	return fmt.Sprintf("(%s)=(%s)", strings.Join(names, ", "), strings.Join(texts, ", "))
 }
 
-func formatColumnKey(s *exec.State, owner *schema.Table, ids []kv.ColumnID, values []types.Value) string {
+func formatColumnKey(s *exec.State, owner *schema.Table, ids []kvrow.ColumnID, values []types.Value) string {
 	columns := make([]schema.IndexColumn, len(ids))
 	for i, id := range ids {
 		columns[i].Column = id

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -29,7 +30,7 @@ func (r *rebuild) rebuildsPrimaryIndex() bool {
 }
 
 // listPrimaryKeyIDs returns the columns that locate a row, in increasing order.
-func (r *rowRules) listPrimaryKeyIDs() (ids []kv.ColumnID) {
+func (r *rowRules) listPrimaryKeyIDs() (ids []kvrow.ColumnID) {
 	for _, ordinal := range slices.Sorted(slices.Values(r.layout.ListPrimaryKeyOrdinals())) {
 		ids = append(ids, r.table.Columns[ordinal].ID)
 	}
@@ -41,7 +42,7 @@ func (r *rowRules) listPrimaryKeyIDs() (ids []kv.ColumnID) {
 // only an exclusive writer checks which of them owns the copy.
 func (r *rebuild) preservesPrimaryKey(source *rowRules) bool {
 	ids := source.listPrimaryKeyIDs()
-	isConverted := func(id kv.ColumnID) bool { return source.table.Change.Conversions[id] != "" }
+	isConverted := func(id kvrow.ColumnID) bool { return source.table.Change.Conversions[id] != "" }
 	return slices.Equal(ids, r.target.listPrimaryKeyIDs()) && !slices.ContainsFunc(ids, isConverted)
 }
 

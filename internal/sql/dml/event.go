@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -164,7 +164,7 @@ func (q *eventQueue) mayCancelCheck(w *rowWriter, key *foreignKey, update *rowCh
 		q.state.Depth > 0 && !update.keepsColumns(w.identityOrdinals) // The check may be that of an outer statement.
 	isDeferred := key.NotValid && len(q.state.DeferredKeys) > 0 && w.changesPrimaryKey(update)
 	return (isQueued || isDeferred) &&
-		(update.isRewrite || q.state.Txn.HasWritten(w.getPrimaryKey(update.oldRow), kv.AllColumns))
+		(update.isRewrite || q.state.Txn.HasWritten(w.getPrimaryKey(update.oldRow), kvrow.AllColumns))
 }
 
 func (q *eventQueue) addEvent(owner *rowWriter, kind *eventKind, values []types.Value) error {

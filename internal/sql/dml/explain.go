@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -121,7 +121,7 @@ func describeHome(layout *table.Layout, regionByRow string) string {
 	switch {
 	case layout.RegionOrdinal >= 0:
 		return regionByRow
-	case layout.Homes[0] == kv.GlobalHome:
+	case layout.Homes[0] == clusterid.GlobalHome:
 		return "global table"
 	}
 	return layout.GetRegionName(layout.Homes[0])

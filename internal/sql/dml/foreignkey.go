@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -49,7 +52,7 @@ func newKeyPrefix(index *table.Index, ordinals []int) keyPrefix {
 }
 
 // listHomes returns the homes that can hold a row with values.
-func (p *keyPrefix) listHomes(values []types.Value) []kv.RegionID {
+func (p *keyPrefix) listHomes(values []types.Value) []clusterid.RegionID {
 	layout := p.index.Layout
 	if p.regionPosition < 0 {
 		return layout.Homes
@@ -60,7 +63,7 @@ func (p *keyPrefix) listHomes(values []types.Value) []kv.RegionID {
 	return nil
 }
 
-func (p *keyPrefix) appendKey(buffer []byte, home kv.RegionID, values []types.Value) []byte {
+func (p *keyPrefix) appendKey(buffer []byte, home clusterid.RegionID, values []types.Value) []byte {
 	buffer = p.index.AppendPrefix(buffer, home)
 	for i, position := range p.positions {
 		buffer = types.AppendKey(buffer, values[position], p.index.KeyColumns[i].Order)
@@ -209,7 +212,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 }
 
 // add records check under the parent's most likely key: that in childHome, or else in this region.
-func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.RegionID) (isNew bool) {
+func (p *parentChecks) add(s *exec.State, check parentCheck, childHome clusterid.RegionID) (isNew bool) {
 	if !check.isSatisfiable() {
 		check.values = slices.Clone(check.values)
 		p.unsatisfiable = append(p.unsatisfiable, check)
@@ -219,7 +222,7 @@ func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.Region
 	home := childHome
 	if homes := prefix.listHomes(check.values); len(homes) == 1 {
 		home = homes[0]
-	} else if home == kv.GlobalHome {
+	} else if home == clusterid.GlobalHome {
 		home = homes[s.FindNearestHome(homes)]
 	}
 	p.key = prefix.appendKey(p.key[:0], home, check.values)
@@ -236,7 +239,7 @@ func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.Region
 // Get, and a second one for those that may be in another home.
 func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err error) {
 	rows, err := p.keys.fetch(s, 0, kv.ReadOptions{})
-	if err == nil && slices.ContainsFunc(rows, func(row kv.Row) bool { return row == nil }) {
+	if err == nil && slices.ContainsFunc(rows, func(row kvrow.Row) bool { return row == nil }) {
 		missing, err = p.searchOtherHomes(s, rows)
 	}
 	p.keys.reset()
@@ -249,7 +252,7 @@ func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err er
 func (p *parentChecks) dropSatisfied(s *exec.State) error {
 	missing, err := p.takeMissing(s)
 	for _, check := range missing {
-		p.add(s, check, kv.GlobalHome)
+		p.add(s, check, clusterid.GlobalHome)
 	}
 	const checkBytes = 192
 	growth := len(missing) - p.missingCount
@@ -306,10 +309,10 @@ func findOrphan(s *exec.State, missing []parentCheck, isExempt func(parentCheck,
 }
 
 // searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.
-func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing []parentCheck, err error) {
+func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kvrow.Row) (missing []parentCheck, err error) {
 	var keys [][]byte
 	var checkIndexes []int
-	var homes []kv.RegionID
+	var homes []clusterid.RegionID
 	for i, check := range p.checks {
 		if rows[i] == nil && (check.acceptsAnyHome() || slices.ContainsFunc(check.others, parentCheck.acceptsAnyHome)) {
 			keys, checkIndexes = append(keys, slices.Clone(p.keys.keys[i])), append(checkIndexes, i)
@@ -321,7 +324,7 @@ func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing [
 	}
 	isInOtherHome := make([]bool, len(rows))
 	for i, key := range keys {
-		isInOtherHome[checkIndexes[i]] = kv.GetPartition(key).Home != kv.GlobalHome
+		isInOtherHome[checkIndexes[i]] = kvkey.GetPartition(key).Home != clusterid.GlobalHome
 	}
 	for i, first := range p.checks {
 		if rows[i] != nil {

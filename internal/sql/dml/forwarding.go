@@ -1,7 +1,7 @@
 package dml
 
 import (
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 )
@@ -21,7 +21,7 @@ func (g *writerGroup) preventUselessForwarding(s *exec.State) error {
 }
 
 // findConstantHome returns the home of the first inserted row, if that is known before the statement runs.
-func (n *insertion) findConstantHome(s *exec.State) (home kv.RegionID, isKnown bool) {
+func (n *insertion) findConstantHome(s *exec.State) (home clusterid.RegionID, isKnown bool) {
 	if n.layout.RegionOrdinal < 0 {
 		return n.layout.Homes[0], true
 	}

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -31,7 +34,7 @@ type IntegrityChecker struct {
 	// IncompleteIndexes has the StorageID of each index in which a row cannot have an entry of its own.
 	IncompleteIndexes []uint32
 	// LastColumnID is the result of FindLastColumn.
-	LastColumnID kv.ColumnID
+	LastColumnID kvrow.ColumnID
 }
 
 // NewIntegrityChecker returns a checker of target that uses c.Txn.
@@ -50,7 +53,7 @@ func NewIntegrityChecker(environment *plan.Environment, c *exec.Context, target 
 }
 
 // decodeRow returns the extended row of an entry of the primary index.
-func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home kv.RegionID, err error) {
+func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home clusterid.RegionID, err error) {
 	row = c.allocateRow()
 	if err := c.decoder.Decode(pair.Key, pair.Row, row); err != nil {
 		return nil, 0, err
@@ -60,7 +63,7 @@ func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home kv.R
 }
 
 // storedRows holds rows by key. That of an absent key is nil.
-type storedRows map[string]kv.Row
+type storedRows map[string]kvrow.Row
 
 func (s storedRows) hasAny(keys [][]byte) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool { return s[string(key)] != nil })
@@ -72,8 +75,8 @@ func (c *IntegrityChecker) getRows(keys [][]byte) (storedRows, error) {
 
 // getRowsWithin passes maxBytes as kv.ReadOptions.MaxBytes.
 func (c *IntegrityChecker) getRowsWithin(keys [][]byte, maxBytes int) (storedRows, error) {
-	rows, found := make([]kv.Row, len(keys)), storedRows{}
-	err := c.state.Txn.Get(c.state.Ctx, keys, kv.ReadOptions{Columns: kv.AllColumns, MaxBytes: maxBytes}, rows)
+	rows, found := make([]kvrow.Row, len(keys)), storedRows{}
+	err := c.state.Txn.Get(c.state.Ctx, keys, kv.ReadOptions{Columns: kvrow.AllColumns, MaxBytes: maxBytes}, rows)
 	for i, key := range keys {
 		found[string(key)] = rows[i]
 	}
@@ -81,20 +84,20 @@ func (c *IntegrityChecker) getRowsWithin(keys [][]byte, maxBytes int) (storedRow
 }
 
 // repairEntry deletes key if value is nil.
-func (c *IntegrityChecker) repairEntry(key []byte, value kv.Row) error {
+func (c *IntegrityChecker) repairEntry(key []byte, value kvrow.Row) error {
 	c.RepairCount++
 	if value == nil {
 		return c.state.Txn.Delete(key)
 	}
-	return c.state.Txn.Put(key, value, kv.AllColumns)
+	return c.state.Txn.Put(key, value, kvrow.AllColumns)
 }
 
 func (c *IntegrityChecker) addViolation(primaryKey []byte, format string, arguments ...any) {
 	location := c.environment.Catalog.GetFullName(c.table)
 	if c.layout.RegionOrdinal >= 0 {
-		location += " in " + c.state.Regions[kv.GetPartition(primaryKey).Home-1]
+		location += " in " + c.state.Regions[kvkey.GetPartition(primaryKey).Home-1]
 	}
-	values := c.layout.Primary().FormatKeyValues(&c.state.Env, primaryKey[kv.IndexPrefixLength:])
+	values := c.layout.Primary().FormatKeyValues(&c.state.Env, primaryKey[kvkey.IndexPrefixLength:])
 	c.Violations = append(c.Violations,
 		fmt.Sprintf("Row (%s) of %s %s.", values, location, fmt.Sprintf(format, arguments...)))
 }
@@ -110,7 +113,7 @@ func (c *IntegrityChecker) RepairStaleEntries(position int, entries []kv.Pair) e
 			if err := decoder.Decode(entry.Key, value, keyValues); err != nil {
 				return err
 			}
-			home := kv.GetPartition(entry.Key).Home
+			home := kvkey.GetPartition(entry.Key).Home
 			primaryKeys = append(primaryKeys, c.layout.Primary().AppendKey(nil, home, keyValues))
 		}
 	}
@@ -134,7 +137,7 @@ func (c *IntegrityChecker) RepairStaleEntries(position int, entries []kv.Pair) e
 
 func (c *IntegrityChecker) repairStaleEntry(index *indexRule, entry kv.Pair, primaryKeys [][]byte,
 	stored storedRows) error {
-	var values []kv.Row
+	var values []kvrow.Row
 	for _, key := range primaryKeys {
 		if stored[string(key)] == nil {
 			continue
@@ -188,7 +191,7 @@ func (c *IntegrityChecker) RepairMissingEntries(position int, primaryPairs []kv.
 		values := splitEntry(stored[string(keys[i])])
 		storedCount := len(values)
 		for _, entry := range entriesByKey[string(keys[i])] {
-			if !slices.ContainsFunc(values, func(value kv.Row) bool { return bytes.Equal(value, entry.Row) }) {
+			if !slices.ContainsFunc(values, func(value kvrow.Row) bool { return bytes.Equal(value, entry.Row) }) {
 				values = append(values, entry.Row)
 			}
 			if !bytes.Equal(values[0], entry.Row) {
@@ -336,7 +339,7 @@ func (c *IntegrityChecker) listExpectedEntries(index *indexRule, primaryPairs []
 			entry := expectedEntry{primaryKey: pair.Key}
 			entry.Key, entry.Row = index.AppendKey(nil, home, row), index.EncodeValue(nil, row)
 			visitCompetingKeys(index.Index, entry.Key, !index.IsUniqueKey(row), func(key []byte) bool {
-				if kv.GetPartition(key).Home != home {
+				if kvkey.GetPartition(key).Home != home {
 					entry.competingKeys = append(entry.competingKeys, bytes.Clone(key))
 				}
 				return true

@@ -3,7 +3,8 @@ package dml
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/inverted"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -43,12 +44,12 @@ func (b *batch) writeInvertedIndex(index *indexRule, change *rowChange) {
 	if hasEntries {
 		b.newTokens, b.value = index.ListTokens(b.newTokens, change.newRow), index.EncodeValue(b.value, change.newRow)
 	}
-	writeDifference := func(tokens, otherTokens []inverted.Token, row []types.Value, home kv.RegionID, value []byte) {
+	writeDifference := func(tokens, otherTokens []inverted.Token, row []types.Value, home clusterid.RegionID, value []byte) {
 		for _, token := range tokens {
 			if _, isShared := slices.BinarySearch(otherTokens, token); !isShared || !keepsPrimaryKey {
 				index.SetToken(row, token)
 				b.newKey = index.AppendKey(b.newKey[:0], home, row)
-				b.bufferWrite(b.newKey, value, kv.AllColumns)
+				b.bufferWrite(b.newKey, value, kvrow.AllColumns)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -51,13 +52,13 @@ func (k *keySource) NewIterator(s *exec.State) exec.Iterator {
 type keyIterator struct {
 	*keySource
 	state *exec.State
-	rows  []kv.Row
+	rows  []kvrow.Row
 	next  int
 }
 
 func (i *keyIterator) Open() error {
-	i.rows, i.next = make([]kv.Row, len(i.keys)), 0
-	return i.state.Txn.Get(i.state.Ctx, i.keys, kv.ReadOptions{Columns: kv.AllColumns, Lock: kv.LockSkipLocked}, i.rows)
+	i.rows, i.next = make([]kvrow.Row, len(i.keys)), 0
+	return i.state.Txn.Get(i.state.Ctx, i.keys, kv.ReadOptions{Columns: kvrow.AllColumns, Lock: kv.LockSkipLocked}, i.rows)
 }
 
 func (i *keyIterator) Next() (bool, error) {

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 )
 
@@ -22,7 +23,7 @@ type keySet struct {
 	buffer []byte
 	// slots is empty, or a hash table with linear probing. Its size is a power of two, and it holds positions plus 1.
 	slots []uint32
-	rows  []kv.Row
+	rows  []kvrow.Row
 	// rowMemory holds the rows of a fetch without locks.
 	rowMemory arena.Arena[byte]
 }
@@ -81,7 +82,7 @@ func (k *keySet) growSlots() {
 
 // fetch reads the keys from position first on, with the statement's own writes. The next call
 // overwrites the result, and without a lock also its rows.
-func (k *keySet) fetch(s *exec.State, first int, options kv.ReadOptions) ([]kv.Row, error) {
+func (k *keySet) fetch(s *exec.State, first int, options kv.ReadOptions) ([]kvrow.Row, error) {
 	keys := k.keys[first:]
 	if len(keys) == 0 {
 		return nil, nil

@@ -3,7 +3,9 @@ package dml
 import (
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
@@ -86,7 +88,7 @@ func (w *window) followsParent(e *event, child []types.Value) bool {
 }
 
 // replaceRegion returns a copy of values, those of k, with the region of home.
-func (k *foreignKey) replaceRegion(s *exec.State, values []types.Value, home kv.RegionID) []types.Value {
+func (k *foreignKey) replaceRegion(s *exec.State, values []types.Value, home clusterid.RegionID) []types.Value {
 	return append(slices.Clone(values[:len(k.Columns)]), types.NewString(s.Regions[home-1]))
 }
 
@@ -100,12 +102,12 @@ func (k *foreignKey) findMove() *eventKind {
 	return nil
 }
 
-// homeSet has bit n set for kv.RegionID n.
+// homeSet has bit n set for clusterid.RegionID n.
 type homeSet uint64
 
 const allHomes = ^homeSet(0)
 
-func (s homeSet) contains(home kv.RegionID) bool { return s&(1<<home) != 0 }
+func (s homeSet) contains(home clusterid.RegionID) bool { return s&(1<<home) != 0 }
 
 // listCompetingHomes returns where, besides its own home, a new key of index may have a duplicate. A key that
 // determines its parent may have one where the statement has removed a parent, until its children have followed.
@@ -148,8 +150,8 @@ func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []pare
 		}
 		queue := key.child.group.getQueue(s)
 		for i, check := range movable {
-			home := kv.GetPartition(parentKeys[i]).Home
-			if home == kv.GlobalHome {
+			home := kvkey.GetPartition(parentKeys[i]).Home
+			if home == clusterid.GlobalHome {
 				remaining = append(remaining, check)
 				continue
 			}

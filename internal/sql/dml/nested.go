@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -34,7 +35,7 @@ func (q *eventQueue) WritesTable(oid schema.OID) bool {
 // checkRowUnchanged fails if a nested statement has changed oldRow since it was read. Writing it would undo that
 // change, and leave its index entries behind.
 func (w *rowWriter) checkRowUnchanged(oldRow []types.Value) error {
-	if oldRow == nil || !w.events.hasRunStatements || !w.state.Txn.HasWritten(w.getPrimaryKey(oldRow), kv.AllColumns) {
+	if oldRow == nil || !w.events.hasRunStatements || !w.state.Txn.HasWritten(w.getPrimaryKey(oldRow), kvrow.AllColumns) {
 		return nil
 	}
 	current, err := w.readCurrentRow(w.getPrimaryKey(oldRow))
@@ -56,7 +57,7 @@ func (b *batch) hasWrittenInOtherHome(index *indexRule) (hasWritten bool) {
 		return false
 	}
 	visitKeyInHomes(index.Index, b.newKey, allHomes, func(key []byte) bool {
-		hasWritten = b.state.Txn.HasWritten(key, kv.AllColumns)
+		hasWritten = b.state.Txn.HasWritten(key, kvrow.AllColumns)
 		return !hasWritten
 	})
 	return hasWritten
@@ -64,10 +65,10 @@ func (b *batch) hasWrittenInOtherHome(index *indexRule) (hasWritten bool) {
 
 // isChangedByNestedStatement reports whether the locked row at primaryKey differs from the one that the statement sees.
 func (b *batch) isChangedByNestedStatement(primaryKey []byte) (bool, error) {
-	if !b.state.Txn.HasWritten(primaryKey, kv.AllColumns) {
+	if !b.state.Txn.HasWritten(primaryKey, kvrow.AllColumns) {
 		return false, nil
 	}
-	initial := make([]kv.Row, 1)
+	initial := make([]kvrow.Row, 1)
 	err := b.state.Txn.Get(b.state.Ctx, [][]byte{slices.Clone(primaryKey)}, kv.ReadOptions{Lock: kv.LockWait}, initial)
 	return !bytes.Equal(initial[0], b.getEntry(primaryKey).stored), err
 }

@@ -3,7 +3,7 @@ package dml
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -38,7 +38,7 @@ func (r *reference) changesDeclaredColumns() bool {
 
 // canRemoveReference reports whether the action of r can end a child's reference through other.
 func (r *reference) canRemoveReference(other *reference) bool {
-	isShared := func(id kv.ColumnID) bool { return slices.Contains(other.Columns, id) }
+	isShared := func(id kvrow.ColumnID) bool { return slices.Contains(other.Columns, id) }
 	return r.child == other.child && r.changesDeclaredColumns() &&
 		(r.deletesChildren() || slices.ContainsFunc(r.Columns, isShared))
 }

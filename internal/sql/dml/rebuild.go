@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"regionsql/internal/base/arena"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -18,7 +21,7 @@ import (
 // ownerColumn is an extra field of the unique entries that a schema change builds: the primary key
 // of the row that wrote the entry. Rows that the backfill has not reached may be duplicates of that
 // row, so only this field tells whose entry it is.
-const ownerColumn kv.ColumnID = schema.MaxColumnID + 1
+const ownerColumn kvrow.ColumnID = schema.MaxColumnID + 1
 
 // rebuild is the compiled schema.Change of a table.
 type rebuild struct {
@@ -33,7 +36,7 @@ type rebuild struct {
 	hasNullableFill bool
 	// readOrdinals are the source columns on which target depends.
 	readOrdinals []int
-	readColumns  kv.ColumnSet
+	readColumns  kvrow.ColumnSet
 	// localIndexes are the target indexes whose keys cannot have a duplicate in another home.
 	localIndexes  map[schema.OID]bool
 	logsDeletions bool
@@ -48,7 +51,7 @@ type rebuiltRow struct {
 type rebuiltEntry struct {
 	index *indexRule
 	key   []byte
-	value kv.Row
+	value kvrow.Row
 	// uniqueValues is nil unless another row could have key.
 	uniqueValues []types.Value
 }
@@ -129,7 +132,7 @@ func isUniquenessImplied(source *schema.Table, index schema.Index) bool {
 
 // hasRandomFill reports whether the target index has a new column that only gen_random_uuid() has filled.
 func hasRandomFill(source *schema.Table, index schema.Index) bool {
-	return slices.ContainsFunc(source.Change.Fill, func(id kv.ColumnID) bool {
+	return slices.ContainsFunc(source.Change.Fill, func(id kvrow.ColumnID) bool {
 		function := strings.TrimSuffix(source.GetColumn(id).Default, "()")
 		isRandom := slices.Contains(randomFunctionNames, function) && source.Change.Conversions[id] == ""
 		return isRandom && slices.Contains(index.ListColumnIDs(), id)
@@ -205,7 +208,7 @@ func (b *batch) rebuildRow(change *rowChange) (err error) {
 }
 
 func (b *batch) buildTargetEntries(
-	row []types.Value, home kv.RegionID, isNew bool,
+	row []types.Value, home clusterid.RegionID, isNew bool,
 ) (owner []byte, entries []rebuiltEntry, err error) {
 	s, target := b.state, b.rebuild.target
 	memory := &b.rebuildMemory
@@ -227,7 +230,7 @@ func (b *batch) buildTargetEntries(
 		return nil, nil, err
 	}
 	b.newKey = append(b.layout.Primary().AppendKey(b.newKey[:0], home, row), byte(home))
-	owner = memory.bytes.Clone(b.newKey[kv.IndexPrefixLength:])
+	owner = memory.bytes.Clone(b.newKey[kvkey.IndexPrefixLength:])
 	sourceHome := home
 	home, err = target.extendRow(s, converted)
 	if err == nil && isNew {
@@ -243,7 +246,7 @@ func (b *batch) buildTargetEntries(
 			entry := rebuiltEntry{index: index}
 			b.newKey, b.value = index.AppendKey(b.newKey[:0], home, converted), index.EncodeValue(b.value, converted)
 			if index.IsUniqueKey(converted) {
-				b.value = kv.Row(b.value).AppendBytes(ownerColumn, owner)
+				b.value = kvrow.Row(b.value).AppendBytes(ownerColumn, owner)
 				entry.uniqueValues = index.appendDeclaredValues(nil, converted)
 			}
 			entry.key, entry.value = memory.bytes.Clone(b.newKey), memory.bytes.Clone(b.value)
@@ -334,7 +337,7 @@ func (b *batch) putRebuiltEntries(o *entryOwners, row *rebuiltRow) error {
 			}
 			o.owners[o.find(entry.key)] = row.newOwner
 		}
-		if err := b.state.Txn.Put(entry.key, entry.value, kv.AllColumns); err != nil {
+		if err := b.state.Txn.Put(entry.key, entry.value, kvrow.AllColumns); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -37,7 +40,7 @@ func isOwnAncestor(catalog *schema.Catalog, child *schema.Table, index *schema.I
 	key := schema.FindRegionKey(child.ForeignKeys)
 	for key != nil && !isVisited[key.Parent] {
 		if key.Parent == child.OID {
-			isUnreferenced := func(id kv.ColumnID) bool { return !slices.Contains(key.ParentColumns, id) }
+			isUnreferenced := func(id kvrow.ColumnID) bool { return !slices.Contains(key.ParentColumns, id) }
 			return !slices.ContainsFunc(index.ListColumnIDs(), isUnreferenced)
 		}
 		isVisited[key.Parent] = true
@@ -96,10 +99,10 @@ func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
 		if err != nil {
 			return err
 		}
-		if home != kv.GlobalHome {
+		if home != clusterid.GlobalHome {
 			*region = types.NewString(s.Regions[home-1])
 		}
-		change.origins.hasGuessedRegion = home == kv.GlobalHome
+		change.origins.hasGuessedRegion = home == clusterid.GlobalHome
 	}
 	if region.IsNull() {
 		*region, err = p.fallback.Eval(s)
@@ -111,11 +114,11 @@ func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
 	return err
 }
 
-// findParentHome returns the home of the parent of row, or kv.GlobalHome if there is no such parent.
-func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row []types.Value) (kv.RegionID, error) {
+// findParentHome returns the home of the parent of row, or clusterid.GlobalHome if there is no such parent.
+func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row []types.Value) (clusterid.RegionID, error) {
 	home := p.getNearestHome(s)
 	if len(search.foundKey) > 0 {
-		home = kv.GetPartition(search.foundKey).Home
+		home = kvkey.GetPartition(search.foundKey).Home
 	}
 	search.values = appendProjection(search.values[:0], row, p.childOrdinals)
 	search.key = p.parentPrefix.appendKey(search.key[:0], home, search.values)
@@ -128,8 +131,8 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 		}
 	}
 	err := p.findHomes(s, [][]byte{search.key})
-	home = kv.GetPartition(search.key).Home
-	if err == nil && home != kv.GlobalHome {
+	home = kvkey.GetPartition(search.key).Home
+	if err == nil && home != clusterid.GlobalHome {
 		search.foundKey = append(search.foundKey[:0], search.key...)
 	}
 	return home, err
@@ -162,7 +165,7 @@ func (p *parentRegion) fillKnownRegions(s *exec.State, rows *proposedRows) error
 		return err
 	}
 	for i, parentIndex := range parentIndexes {
-		if home := kv.GetPartition(parents.keys[parentIndex]).Home; home != kv.GlobalHome {
+		if home := kvkey.GetPartition(parents.keys[parentIndex]).Home; home != clusterid.GlobalHome {
 			rows.getRow(i)[p.getRegionOrdinal()] = types.NewString(s.Regions[home-1])
 		}
 	}
@@ -182,7 +185,7 @@ func (p *parentRegion) findHomes(s *exec.State, keys [][]byte) error {
 	return p.parentIndex.FindHomes(s.Ctx, s.Txn, keys, kv.ReadOptions{SeeStatementWrites: true})
 }
 
-func (p *parentRegion) getNearestHome(s *exec.State) kv.RegionID {
+func (p *parentRegion) getNearestHome(s *exec.State) clusterid.RegionID {
 	homes := p.parentIndex.Layout.Homes
 	return homes[s.FindNearestHome(homes)]
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 )
@@ -43,7 +43,7 @@ func checkReplicaIdentity(catalog *schema.Catalog, target *schema.Table, operati
 	return nil
 }
 
-func listIdentityColumns(target *schema.Table) []kv.ColumnID {
+func listIdentityColumns(target *schema.Table) []kvrow.ColumnID {
 	if index := target.FindIdentityIndex(); index != nil {
 		return index.ListColumnIDs()
 	}
@@ -51,7 +51,7 @@ func listIdentityColumns(target *schema.Table) []kv.ColumnID {
 }
 
 // findEntryMismatch returns "" if the row filter and the column list of entry suit the identity.
-func findEntryMismatch(target *schema.Table, entry schema.PublicationEntry, identity []kv.ColumnID) (detail string, _ error) {
+func findEntryMismatch(target *schema.Table, entry schema.PublicationEntry, identity []kvrow.ColumnID) (detail string, _ error) {
 	isFull := target.ReplicaIdentity == schema.FullIdentity
 	if entry.Filter != "" && !isFull {
 		names, err := parse.ListColumnNames(entry.Filter)
@@ -64,7 +64,7 @@ func findEntryMismatch(target *schema.Table, entry schema.PublicationEntry, iden
 			}
 		}
 	}
-	isOmitted := func(id kv.ColumnID) bool { return !slices.Contains(entry.Columns, id) }
+	isOmitted := func(id kvrow.ColumnID) bool { return !slices.Contains(entry.Columns, id) }
 	if len(entry.Columns) > 0 && (isFull || slices.ContainsFunc(identity, isOmitted)) {
 		return "Column list used by the publication does not cover the replica identity.", nil
 	}

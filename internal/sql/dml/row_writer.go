@@ -1,7 +1,8 @@
 package dml
 
 import (
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -33,8 +34,8 @@ func (w *writer) getActionWriter(s *exec.State) *rowWriter {
 // rowChange is an insert if oldRow is nil and a delete if newRow is nil. Both are extended rows.
 type rowChange struct {
 	oldRow, newRow   []types.Value
-	oldHome, newHome kv.RegionID
-	changed          kv.ColumnSet
+	oldHome, newHome clusterid.RegionID
+	changed          kvrow.ColumnSet
 	origins          keyOrigins
 	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
 	hasParentRegion bool

@@ -3,7 +3,7 @@ package dml
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -22,7 +22,7 @@ type rowRules struct {
 	namespaceName string
 	schemaVersion int64
 	// readOnlyRegions accept no further rows (S22).
-	readOnlyRegions []kv.RegionID
+	readOnlyRegions []clusterid.RegionID
 	// isReadable is set if the user has SELECT on the table.
 	isReadable bool
 	// firstSlot is where the expressions read the columns.
@@ -290,16 +290,16 @@ func (r *rowRules) checkConstraints(s *exec.State, row []types.Value, isExisting
 }
 
 // extendRow computes the part of row that follows the columns, and returns its home. row may be nil.
-func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home kv.RegionID, err error) {
+func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home clusterid.RegionID, err error) {
 	return r.computeExtension(s, row, false)
 }
 
 // extendStoredRow is extendRow, but leaves row out of an incomplete index whose expressions fail for it.
-func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home kv.RegionID, err error) {
+func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home clusterid.RegionID, err error) {
 	return r.computeExtension(s, row, true)
 }
 
-func (r *rowRules) computeExtension(s *exec.State, row []types.Value, isStored bool) (home kv.RegionID, err error) {
+func (r *rowRules) computeExtension(s *exec.State, row []types.Value, isStored bool) (home clusterid.RegionID, err error) {
 	if row == nil {
 		return 0, nil
 	}
@@ -311,8 +311,8 @@ func (r *rowRules) computeExtension(s *exec.State, row []types.Value, isStored b
 	return r.layout.GetHome(row)
 }
 
-// checkHomeAcceptsRow checks a row that goes from oldHome to newHome. Either is kv.GlobalHome if there is no row.
-func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome kv.RegionID) error {
+// checkHomeAcceptsRow checks a row that goes from oldHome to newHome. Either is clusterid.GlobalHome if there is no row.
+func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome clusterid.RegionID) error {
 	if newHome != oldHome && slices.Contains(r.readOnlyRegions, newHome) {
 		return table.NewReadOnlyRegionError(s.Regions[newHome-1])
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // duplicatesColumn is an extra field of a unique entry that several recovered rows need. It has the values of all but
@@ -13,14 +14,14 @@ import (
 const duplicatesColumn = ownerColumn + 1
 
 // IsDuplicatesColumn reports whether id is the field that a copy of a unique entry needs besides the table's columns.
-func IsDuplicatesColumn(id kv.ColumnID) bool { return id == duplicatesColumn }
+func IsDuplicatesColumn(id kvrow.ColumnID) bool { return id == duplicatesColumn }
 
 // splitEntry returns the value of each row that shares stored, which may be nil.
-func splitEntry(stored kv.Row) []kv.Row {
+func splitEntry(stored kvrow.Row) []kvrow.Row {
 	if stored == nil {
 		return nil
 	}
-	values := []kv.Row{stored.RetainColumns(func(column kv.ColumnID) bool { return column < ownerColumn })}
+	values := []kvrow.Row{stored.RetainColumns(func(column kvrow.ColumnID) bool { return column < ownerColumn })}
 	for fields := stored.Fields(); fields.Next(); {
 		for rest := fields.Bytes; fields.Column == duplicatesColumn && len(rest) > 0; {
 			length, offset := binary.Uvarint(rest)
@@ -31,7 +32,7 @@ func splitEntry(stored kv.Row) []kv.Row {
 }
 
 // joinEntry is the inverse of splitEntry.
-func joinEntry(values []kv.Row) kv.Row {
+func joinEntry(values []kvrow.Row) kvrow.Row {
 	switch len(values) {
 	case 0:
 		return nil
@@ -47,8 +48,8 @@ func joinEntry(values []kv.Row) kv.Row {
 
 // writeSharedEntry applies change to the entry at oldKey, if other rows share that.
 func (b *batch) writeSharedEntry(index *indexRule, change *rowChange) (isShared bool, err error) {
-	stored := make([]kv.Row, 1)
-	options := kv.ReadOptions{Columns: kv.AllColumns, Lock: kv.LockWait, SeeStatementWrites: true}
+	stored := make([]kvrow.Row, 1)
+	options := kv.ReadOptions{Columns: kvrow.AllColumns, Lock: kv.LockWait, SeeStatementWrites: true}
 	if err := b.state.Txn.Get(b.state.Ctx, [][]byte{b.oldKey}, options, stored); err != nil {
 		return false, err
 	}
@@ -56,9 +57,9 @@ func (b *batch) writeSharedEntry(index *indexRule, change *rowChange) (isShared 
 	if len(values) < 2 {
 		return false, nil
 	}
-	values = slices.DeleteFunc(values, func(value kv.Row) bool { return bytes.Equal(value, oldValue) })
+	values = slices.DeleteFunc(values, func(value kvrow.Row) bool { return bytes.Equal(value, oldValue) })
 	if bytes.Equal(b.oldKey, b.newKey) {
 		values = append(values, b.value)
 	}
-	return true, b.state.Txn.Put(b.oldKey, joinEntry(values), kv.AllColumns)
+	return true, b.state.Txn.Put(b.oldKey, joinEntry(values), kvrow.AllColumns)
 }

@@ -2,6 +2,8 @@ package dml
 
 import (
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -32,7 +34,7 @@ func ListSortedIndexes(source *schema.Table, regions []string) (indexes []*table
 // DeriveEntries is Backfill for a change with ListSortedIndexes, but passes the entries to add instead of writing them.
 func DeriveEntries(
 	environment *plan.Environment, c *exec.Context, source *schema.Table, rows []kv.Pair,
-	add func(sourceKey, key []byte, value kv.Row, isUnique bool),
+	add func(sourceKey, key []byte, value kvrow.Row, isUnique bool),
 ) error {
 	b, err := newBackfillWriter(environment, c, source)
 	if err != nil {
@@ -44,7 +46,7 @@ func DeriveEntries(
 		if err := decoder.Decode(pair.Key, pair.Row, b.oldRow); err != nil {
 			return err
 		}
-		_, entries, err := b.buildTargetEntries(b.oldRow, kv.GetPartition(pair.Key).Home, true)
+		_, entries, err := b.buildTargetEntries(b.oldRow, kvkey.GetPartition(pair.Key).Home, true)
 		if err != nil {
 			return err
 		}
@@ -60,8 +62,8 @@ func DeriveEntries(
 // logDeletions records the old entries of row, whether or not the index has them yet.
 func (b *batch) logDeletions(row *rebuiltRow) (err error) {
 	for i := 0; i < len(row.oldEntries) && b.rebuild.logsDeletions && err == nil; i++ {
-		b.otherKey = kv.AppendDeletionLogKey(b.otherKey[:0], row.oldEntries[i].key)
-		err = b.state.Txn.Put(b.otherKey, kv.NewRow(nil), kv.AllColumns)
+		b.otherKey = kvkey.AppendDeletionLogKey(b.otherKey[:0], row.oldEntries[i].key)
+		err = b.state.Txn.Put(b.otherKey, kvrow.NewRow(nil), kvrow.AllColumns)
 	}
 	return err
 }

@@ -9,7 +9,10 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -195,10 +198,10 @@ func (n *insertion) lockKeysInOtherHomes(b *rowWriter, proposed *proposedRows) e
 	if !slices.ContainsFunc(b.indexes, spansHomes) {
 		return nil
 	}
-	return kv.SearchHomes(kv.ReadOptions{}, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+	return kv.SearchHomes(kv.ReadOptions{}, func(options kv.ReadOptions, isSelected func(clusterid.RegionID) bool) error {
 		knownCount := b.lockedCount
 		err := n.visitUndecidedKeys(b, proposed, func(key []byte) bool {
-			return !isSelected(kv.GetPartition(key).Home) || b.requestKey(key)
+			return !isSelected(kvkey.GetPartition(key).Home) || b.requestKey(key)
 		})
 		if err != nil {
 			return err
@@ -247,7 +250,7 @@ const allIndexes = ^uint64(0)
 
 // visitUniqueKeys visits the unique keys of row: those of the set localIndexes only in home.
 func (n *insertion) visitUniqueKeys(
-	b *rowWriter, row []types.Value, home kv.RegionID, localIndexes uint64, visit func([]byte) bool,
+	b *rowWriter, row []types.Value, home clusterid.RegionID, localIndexes uint64, visit func([]byte) bool,
 ) {
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
@@ -305,7 +308,7 @@ func (n *insertion) lockProposedKeys(run *insertRun) error {
 
 // forgetRewrittenEntries clears the stored value of each entry that an earlier batch of the statement wrote.
 func (b *batch) forgetRewrittenEntries() error {
-	initial := make([]kv.Row, len(b.uniqueEntries))
+	initial := make([]kvrow.Row, len(b.uniqueEntries))
 	err := b.state.Txn.Get(b.state.Ctx, b.uniqueKeys.keys, kv.ReadOptions{Lock: kv.LockWait}, initial)
 	for i, row := range initial {
 		if entry := &b.uniqueEntries[i]; !bytes.Equal(entry.stored, row) {

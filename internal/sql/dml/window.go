@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -79,7 +81,7 @@ type childRow struct {
 	// keys are those that the row references now.
 	keys []*keyState
 	// stored is set once the row is locked, until it changes. values is set from then on, while it has keys.
-	stored kv.Row
+	stored kvrow.Row
 	values []types.Value
 	// blockedRowIndexes index window.blocked.
 	blockedRowIndexes []int
@@ -196,7 +198,7 @@ func (w *window) addChild(key *keyState, owner *writer, primaryKey []byte) (err 
 	child := w.children[string(primaryKey)]
 	if child == nil {
 		child = &childRow{primaryKey: slices.Clone(primaryKey), writer: owner}
-		w.children[kv.ViewKey(child.primaryKey)] = child
+		w.children[kvkey.ViewKey(child.primaryKey)] = child
 		err = w.reserveForChildren(childRowBytes + len(primaryKey))
 	}
 	child.keys, key.children = append(child.keys, key), append(key.children, child)

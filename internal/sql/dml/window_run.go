@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -102,10 +102,10 @@ func (e *event) restoreIdentity() []types.Value {
 	return row
 }
 
-// getChildHome returns the home of the row of a check, where its parent is most likely, and else kv.GlobalHome.
-func (e *event) getChildHome() kv.RegionID {
+// getChildHome returns the home of the row of a check, where its parent is most likely, and else clusterid.GlobalHome.
+func (e *event) getChildHome() clusterid.RegionID {
 	if e.reference != nil || !e.key.hasParentAnywhere() {
-		return kv.GlobalHome
+		return clusterid.GlobalHome
 	}
 	home, _ := e.key.child.layout.GetHome(e.restoreIdentity()) // A written row has a valid home.
 	return home
@@ -147,7 +147,7 @@ func (w *window) forbidsChildren(r *reference, key *keyState) (bool, error) {
 // to the home of their new parent.
 func (w *window) requireOldKey(e *event) {
 	if e.key.SharesRegion() || w.state.ConstraintModes.IsDeferred(&e.key.ForeignKey) {
-		w.parents.add(w.state, parentCheck{foreignKey: e.key, values: e.getKeyValues(), isRemoval: true}, kv.GlobalHome)
+		w.parents.add(w.state, parentCheck{foreignKey: e.key, values: e.getKeyValues(), isRemoval: true}, clusterid.GlobalHome)
 	}
 }
 

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -106,8 +107,8 @@ type spanBuilder struct {
 	access     *IndexAccess
 	regionSlot int
 	// homes and spans are the result of build. The spans lack the index prefix, which depends on the home.
-	homes []kv.RegionID
-	spans []kv.Span
+	homes []clusterid.RegionID
+	spans []kvkey.Span
 	// arena holds the bytes of all keys since the last reset.
 	arena  []byte
 	prefix []byte
@@ -146,8 +147,8 @@ func (b *spanBuilder) build() (err error) {
 		}
 	}
 	if len(b.spans) > 1 {
-		slices.SortFunc(b.spans, func(x, y kv.Span) int { return bytes.Compare(x.Start, y.Start) })
-		b.spans = slices.CompactFunc(b.spans, func(x, y kv.Span) bool { return bytes.Equal(x.Start, y.Start) })
+		slices.SortFunc(b.spans, func(x, y kvkey.Span) int { return bytes.Compare(x.Start, y.Start) })
+		b.spans = slices.CompactFunc(b.spans, func(x, y kvkey.Span) bool { return bytes.Equal(x.Start, y.Start) })
 		if b.access.IsReverse {
 			slices.Reverse(b.spans)
 		}
@@ -239,11 +240,11 @@ func (b *spanBuilder) expandPrefix(prefix []KeyValue, position int) error {
 	return nil
 }
 
-// afterPrefix sorts after every encoded value, as kv.PrefixSpan explains.
+// afterPrefix sorts after every encoded value, as kvkey.PrefixSpan explains.
 const afterPrefix = 0xFF
 
 func (b *spanBuilder) addSpan(prefixLength int) error {
-	var span kv.Span
+	var span kvkey.Span
 	if b.access.HasRange {
 		span = b.encodeRange(b.access.Index.KeyColumns[prefixLength:])
 	} else {
@@ -257,7 +258,7 @@ func (b *spanBuilder) addSpan(prefixLength int) error {
 	return b.account.grow(b.s, len(b.homes)*(spanOverhead+len(span.Start)+len(span.End)))
 }
 
-func (b *spanBuilder) encodeRange(columns []table.KeyColumn) kv.Span {
+func (b *spanBuilder) encodeRange(columns []table.KeyColumn) kvkey.Span {
 	bounds, values, order := [...]*Bound{&b.access.Lower, &b.access.Upper}, b.bounds, columns[0].Order
 	if order.Descending {
 		slices.Reverse(bounds[:])
@@ -280,7 +281,7 @@ func (b *spanBuilder) encodeRange(columns []table.KeyColumn) kv.Span {
 		}
 		keys[i] = b.keep(key)
 	}
-	return kv.Span{Start: keys[0], End: keys[1]}
+	return kvkey.Span{Start: keys[0], End: keys[1]}
 }
 
 // keep takes the arena with a key appended, and returns that key.
@@ -291,7 +292,7 @@ func (b *spanBuilder) keep(extended []byte) []byte {
 }
 
 // locate returns the keys of span in home.
-func (b *spanBuilder) locate(span kv.Span, home kv.RegionID) (located kv.Span) {
+func (b *spanBuilder) locate(span kvkey.Span, home clusterid.RegionID) (located kvkey.Span) {
 	located.Start = b.keep(append(b.access.Index.AppendPrefix(b.arena, home), span.Start...))
 	if !b.access.IsPoint {
 		located.End = b.keep(append(b.access.Index.AppendPrefix(b.arena, home), span.End...))

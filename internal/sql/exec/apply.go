@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // maxApplyWorkers bounds the left rows for which an Apply runs Right at the same time.
@@ -97,7 +98,7 @@ type readRequest struct {
 	isScan  bool
 	options kv.ReadOptions
 	keys    [][]byte
-	rows    []kv.Row
+	rows    []kvrow.Row
 	scans   []kv.Scan
 }
 
@@ -128,7 +129,7 @@ type worker struct {
 
 var errWorkerStopped = errors.New("exec: the merged storage request failed")
 
-func (w *worker) Get(_ context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (w *worker) Get(_ context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	for {
 		// Without MaxBytes, that error concerns only the merged request.
 		err := w.submit(readRequest{options: options, keys: keys, rows: rows})

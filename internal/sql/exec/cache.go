@@ -1,6 +1,9 @@
 package exec
 
-import "regionsql/internal/kv"
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
+)
 
 const (
 	// minCachedKeys is the number of keys that an operator reads before it starts a rowCache.
@@ -15,10 +18,10 @@ type rowCache struct {
 	execution uint64
 	keyCount  int
 	keys      keyTable
-	rows      []kv.Row
+	rows      []kvrow.Row
 
 	missedKeys    [][]byte
-	missedRows    []kv.Row
+	missedRows    []kvrow.Row
 	missedIndexes []int
 }
 
@@ -37,7 +40,7 @@ func (c *rowCache) shouldServe(s *State, keyCount int) bool {
 }
 
 // getRows is kv.Txn.Get.
-func (c *rowCache) getRows(s *State, keys [][]byte, options kv.ReadOptions, rows []kv.Row) (err error) {
+func (c *rowCache) getRows(s *State, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) (err error) {
 	c.missedKeys, c.missedIndexes = c.missedKeys[:0], c.missedIndexes[:0]
 	for i, key := range keys {
 		if index, found := c.keys.find(key); found {
@@ -56,7 +59,7 @@ func (c *rowCache) getRows(s *State, keys [][]byte, options kv.ReadOptions, rows
 	return err
 }
 
-func (c *rowCache) addRow(s *State, key []byte, row kv.Row) error {
+func (c *rowCache) addRow(s *State, key []byte, row kvrow.Row) error {
 	if s.root.memoryUsed > s.GetMemoryLimit()/cacheBudgetDivisor {
 		return nil
 	}

@@ -89,7 +89,7 @@ func (it *explainIterator) describeAnalysis(analysis Analysis) []summaryLine {
 	return summary
 }
 
-// formatRegions lists each kv.RegionID n whose bit n is set in regionSet.
+// formatRegions lists each clusterid.RegionID n whose bit n is set in regionSet.
 func (c *Context) formatRegions(regionSet uint64) string {
 	var names []string
 	for i, name := range c.Regions {

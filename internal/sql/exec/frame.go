@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"regionsql/internal/base/arena"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -75,8 +77,8 @@ type Host interface {
 	// functions that user has put into a table from using or changing the session of a more privileged role.
 	RestrictTo(user schema.OID) (restore func())
 	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
-	// or else kv.GlobalHome.
-	GuessHome(index *table.Index, key []byte) kv.RegionID
+	// or else clusterid.GlobalHome.
+	GuessHome(index *table.Index, key []byte) clusterid.RegionID
 	// FinishAnalysis follows the statement of an EXPLAIN ANALYZE. It commits one that is a whole transaction.
 	FinishAnalysis(writes bool) (Analysis, error)
 }
@@ -89,9 +91,9 @@ func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte,
 		if !isRead {
 			continue
 		}
-		home := kv.GetPartition(key).Home
-		if home == kv.GlobalHome || home == c.LocalRegion ||
-			remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
+		home := kvkey.GetPartition(key).Home
+		if home == clusterid.GlobalHome || home == c.LocalRegion ||
+			remoteKey != nil && home != kvkey.GetPartition(remoteKey).Home {
 			return nil
 		}
 		remoteKey = key

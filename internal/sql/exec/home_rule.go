@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -65,7 +67,7 @@ func (r *indexReader) applyHomeRule(bounds []int) error {
 	}
 	for i, group := range r.positions {
 		// A parent that is in no home can still have children, after a recovery that lost it.
-		if home := kv.GetPartition(r.keys[i]).Home; home != kv.GlobalHome {
+		if home := kvkey.GetPartition(r.keys[i]).Home; home != clusterid.GlobalHome {
 			r.excludeOtherHomes(bounds[group], bounds[group+1], home)
 		}
 	}
@@ -74,7 +76,7 @@ func (r *indexReader) applyHomeRule(bounds []int) error {
 
 // decodeRuleColumns decodes the prefix of a span's start into row, and reports whether the rule's columns have values.
 func (r *indexReader) decodeRuleColumns(start []byte, row []types.Value) bool {
-	rest := start[kv.IndexPrefixLength:]
+	rest := start[kvkey.IndexPrefixLength:]
 	for _, column := range r.access.Index.KeyColumns[:len(r.access.Prefixes[0])] {
 		var err error
 		isNeeded := slices.Contains(r.access.HomeRule.Ordinals, column.Ordinal)
@@ -90,8 +92,8 @@ func (r *indexReader) decodeRuleColumns(start []byte, row []types.Value) bool {
 	return true
 }
 
-// computeHome evaluates the generated region as a writer does. An unknown region yields kv.GlobalHome.
-func (r *indexReader) computeHome() (home kv.RegionID, err error) {
+// computeHome evaluates the generated region as a writer does. An unknown region yields clusterid.GlobalHome.
+func (r *indexReader) computeHome() (home clusterid.RegionID, err error) {
 	restoreRounding := r.s.SuspendFloatRounding()
 	defer restoreRounding()
 	err = pgerror.Catch(func() {
@@ -102,9 +104,9 @@ func (r *indexReader) computeHome() (home kv.RegionID, err error) {
 	return home, err
 }
 
-func (r *indexReader) excludeOtherHomes(start, end int, home kv.RegionID) {
+func (r *indexReader) excludeOtherHomes(start, end int, home clusterid.RegionID) {
 	for i := start; i < end; i++ {
-		if kv.GetPartition(r.scans[i].Span.Start).Home != home {
+		if kvkey.GetPartition(r.scans[i].Span.Start).Home != home {
 			r.scans[i].Done, r.pages[i].isExcluded = true, true
 		}
 	}

@@ -3,7 +3,7 @@ package exec
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/inverted"
 	"regionsql/internal/sql/types"
 )
@@ -61,7 +61,7 @@ const maxMergedTokens = 128
 // Otherwise it reads spans, one of which has each match.
 type tokenReader struct {
 	// spans lack the index prefix. In a merge they are those of the leaves of query.
-	spans []kv.Span
+	spans []kvkey.Span
 	query inverted.Query
 	// merges is parallel to the reader's scans, which each stand for one home.
 	merges []tokenMerge
@@ -75,7 +75,7 @@ func newTokenReader(query inverted.Query, order types.KeyOrder) *tokenReader {
 		t.query = inverted.Query{}
 	}
 	for _, leaf := range leaves {
-		t.spans = append(t.spans, kv.Span{
+		t.spans = append(t.spans, kvkey.Span{
 			Start: types.AppendKey(nil, types.NewInt(int64(leaf.First)), order),
 			End:   append(types.AppendKey(nil, types.NewInt(int64(leaf.Last)), order), afterPrefix),
 		})
@@ -86,7 +86,7 @@ func newTokenReader(query inverted.Query, order types.KeyOrder) *tokenReader {
 func (t *tokenReader) isMerging() bool { return t != nil && len(t.query.Operands) > 0 }
 
 // listGroupSpans returns the span of each group of the reader.
-func (t *tokenReader) listGroupSpans() []kv.Span {
+func (t *tokenReader) listGroupSpans() []kvkey.Span {
 	if t.isMerging() {
 		return slices.Clone(t.spans[:1])
 	}

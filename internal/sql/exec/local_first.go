@@ -3,7 +3,9 @@ package exec
 import (
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // getLocalFirst reads keys that exist in at most one home, and asks the other regions only for
@@ -20,7 +22,7 @@ func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) err
 		len(scans[getLocalIndex(0)].Pairs) == 0
 	if isForwarded {
 		home := r.s.Host.GuessHome(r.access.Index, scans[getLocalIndex(0)].Span.Start)
-		isInHome := func(scan kv.Scan) bool { return kv.GetPartition(scan.Span.Start).Home == home }
+		isInHome := func(scan kv.Scan) bool { return kvkey.GetPartition(scan.Span.Start).Home == home }
 		if err := forwardToFirst(scans, isInHome); err != nil {
 			return err
 		}
@@ -38,9 +40,9 @@ func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) err
 		group := scans[index-index%len(r.homes):][:len(r.homes)]
 		return !slices.ContainsFunc(group, func(scan kv.Scan) bool { return len(scan.Pairs) > 0 })
 	}
-	err := kv.SearchHomes(unlocked, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+	err := kv.SearchHomes(unlocked, func(options kv.ReadOptions, isSelected func(clusterid.RegionID) bool) error {
 		return r.getPoints(scans, options, func(i int) bool {
-			return i != getLocalIndex(i) && isMissing(i) && isSelected(kv.GetPartition(scans[i].Span.Start).Home)
+			return i != getLocalIndex(i) && isMissing(i) && isSelected(kvkey.GetPartition(scans[i].Span.Start).Home)
 		})
 	})
 	if err == nil && isForwarded {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // KeyChecker decides which rows a statement may use.
@@ -47,7 +48,7 @@ func (c *Context) GetUncheckedTxn() kv.Txn {
 	}
 }
 
-func (t *checkedTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (t *checkedTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	for _, key := range keys {
 		if err := t.checker.CheckKey(key, options.Lock != kv.NoLock); err != nil {
 			return err
@@ -68,7 +69,7 @@ func (t *checkedTxn) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadO
 	return t.Txn.Scan(ctx, scans, options)
 }
 
-func (t *checkedTxn) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
+func (t *checkedTxn) Put(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
 	if err := t.checker.CheckKey(key, true); err != nil {
 		return err
 	}

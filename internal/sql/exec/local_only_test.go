@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 var errRejectedKey = errors.New("rejected key")
@@ -23,9 +25,9 @@ func TestRejectedKeyNeverReachesTheTransaction(t *testing.T) {
 	for method, err := range map[string]error{
 		"Add":    addErr,
 		"Delete": c.Txn.Delete(key),
-		"Put":    c.Txn.Put(key, nil, kv.AllColumns),
+		"Put":    c.Txn.Put(key, nil, kvrow.AllColumns),
 		"Get":    c.Txn.Get(t.Context(), [][]byte{key}, kv.ReadOptions{}, nil),
-		"Scan":   c.Txn.Scan(t.Context(), []kv.Scan{{Span: kv.PrefixSpan(key)}}, kv.ReadOptions{}),
+		"Scan":   c.Txn.Scan(t.Context(), []kv.Scan{{Span: kvkey.PrefixSpan(key)}}, kv.ReadOptions{}),
 	} {
 		if err != errRejectedKey {
 			t.Errorf("%s returned %v, expected %v", method, err, errRejectedKey)

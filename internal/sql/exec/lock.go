@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -42,7 +43,7 @@ type Recheck struct {
 	FixedSlots SlotSet
 	decoder    *table.Decoder
 	// usedColumns are the stored columns that the consumer reads.
-	usedColumns kv.ColumnSet
+	usedColumns kvrow.ColumnSet
 }
 
 // ListKeySlots returns the slots that identify a row of layout's table, whose columns start at firstSlot.
@@ -94,7 +95,7 @@ type lockIterator struct {
 	position, remainingCount int
 	keyBytes                 []byte
 	keys                     [][]byte
-	rows                     []kv.Row
+	rows                     []kvrow.Row
 	// seen holds the keys that passed Recheck: an untracked scan can meet a row again after it has changed.
 	seen keyTable
 }
@@ -179,13 +180,13 @@ func (it *lockIterator) lockBatch() error {
 // skipChangedRows drops the rows of the batch whose locked version differs in usedColumns from that of the active
 // ReadView. Their writers have locked them since the view's snapshot, so SKIP LOCKED may omit them.
 func (it *lockIterator) skipChangedRows() error {
-	viewRows := make([]kv.Row, len(it.keys))
+	viewRows := make([]kvrow.Row, len(it.keys))
 	options := kv.ReadOptions{Columns: it.Recheck.usedColumns, IsUntracked: true}
 	if err := it.s.Txn.Get(it.s.Ctx, it.keys, options, viewRows); err != nil {
 		return err
 	}
 	for i, viewRow := range viewRows {
-		if !kv.EqualColumns(viewRow, it.rows[i], options.Columns) {
+		if !kvrow.EqualColumns(viewRow, it.rows[i], options.Columns) {
 			it.rows[i] = nil
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 const (
@@ -43,7 +45,7 @@ type indexReader struct {
 
 	cache     rowCache
 	keys      [][]byte
-	rows      []kv.Row
+	rows      []kvrow.Row
 	positions []int
 	keyBytes  []byte
 }
@@ -54,7 +56,7 @@ type page struct {
 	// isExcluded is set if the HomeRule has found that the scan's home has no such entries.
 	isExcluded bool
 	// primaryRows is parallel to a prefix of Pairs if the read needs the primary index as well.
-	primaryRows []kv.Row
+	primaryRows []kvrow.Row
 }
 
 func (r *indexReader) reset(rowGoal int) {
@@ -193,9 +195,9 @@ func (r *indexReader) selectFirstInOrder(start, end int) (int, error) {
 // precedes compares the keys of two homes.
 func (r *indexReader) precedes(a, b []byte) bool {
 	if r.access.IsRegionFirst {
-		return r.s.Regions[kv.GetPartition(a).Home-1] < r.s.Regions[kv.GetPartition(b).Home-1]
+		return r.s.Regions[kvkey.GetPartition(a).Home-1] < r.s.Regions[kvkey.GetPartition(b).Home-1]
 	}
-	return bytes.Compare(a[kv.IndexPrefixLength:], b[kv.IndexPrefixLength:]) < 0
+	return bytes.Compare(a[kvkey.IndexPrefixLength:], b[kvkey.IndexPrefixLength:]) < 0
 }
 
 // fetchNextPages continues scans[start:end]. Pages grow unless that would lock surplus rows.
@@ -330,7 +332,7 @@ func (r *indexReader) readPrimaryRows(scans []kv.Scan) error {
 				return err
 			}
 			start := len(r.keyBytes)
-			r.keyBytes = primary.AppendKey(r.keyBytes, kv.GetPartition(pair.Key).Home, row)
+			r.keyBytes = primary.AppendKey(r.keyBytes, kvkey.GetPartition(pair.Key).Home, row)
 			r.keys = append(r.keys, slices.Clip(r.keyBytes[start:]))
 		}
 	}

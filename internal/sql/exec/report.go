@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )
@@ -31,16 +32,16 @@ const (
 // ReportDistributor is a RemoteReadObserver that can run parts of its query on other nodes.
 type ReportDistributor interface {
 	// DivideSpans returns the parts of spans in each group.
-	DivideSpans(spans []kv.Span) [][]kv.Span
+	DivideSpans(spans []kvkey.Span) [][]kvkey.Span
 	// RunParts calls Statement.RunReportPart for each of parts in parallel. A part that fails has a nil result.
-	RunParts(planHash uint64, parts [][]kv.Span) ([]*PartialResult, error)
+	RunParts(planHash uint64, parts [][]kvkey.Span) ([]*PartialResult, error)
 }
 
 // PartialResult is the aggregate of a part, except for its unread spans.
 type PartialResult struct {
 	// Values has, for each group, its slots, and then the state and the row count of each call.
 	Values      []types.Value
-	UnreadSpans []kv.Span
+	UnreadSpans []kvkey.Span
 	// IsFull is set if the groups reached their size limit.
 	IsFull bool
 }
@@ -50,9 +51,9 @@ type reportRun struct {
 	aggregate *Aggregate
 	scan      *Scan
 	// assignedSpans, unless nil, replace those of the scan.
-	assignedSpans, unreadSpans []kv.Span
+	assignedSpans, unreadSpans []kvkey.Span
 	// shouldStop, unless nil, is asked before each page after the first.
-	shouldStop func(unreadSpans []kv.Span) bool
+	shouldStop func(unreadSpans []kvkey.Span) bool
 }
 
 // findReport returns the report of st, or nil. Its aggregate runs at most once in an execution.
@@ -110,7 +111,7 @@ func (s *State) getReport(read *TableRead) *reportRun {
 }
 
 // assignSpans makes spans the only group of the reader.
-func (r *indexReader) assignSpans(spans []kv.Span) {
+func (r *indexReader) assignSpans(spans []kvkey.Span) {
 	r.scans, r.pages, r.groupBounds = make([]kv.Scan, len(spans)), resizeSlice(r.pages, len(spans)), append(r.groupBounds, len(spans))
 	clear(r.pages)
 	for i, span := range spans {
@@ -123,7 +124,7 @@ func (r *reportRun) stopScan(reader *indexReader) (isStopped bool) {
 	if r == nil || r.shouldStop == nil {
 		return false
 	}
-	var unreadSpans []kv.Span
+	var unreadSpans []kvkey.Span
 	for _, scan := range reader.scans {
 		if !scan.Done {
 			unreadSpans = append(unreadSpans, scan.Span)
@@ -133,7 +134,7 @@ func (r *reportRun) stopScan(reader *indexReader) (isStopped bool) {
 		return false
 	}
 	for _, span := range unreadSpans {
-		r.unreadSpans = append(r.unreadSpans, kv.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)})
+		r.unreadSpans = append(r.unreadSpans, kvkey.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)})
 	}
 	for i := range reader.scans {
 		reader.scans[i].Done = true
@@ -161,7 +162,7 @@ func (it *aggregateIterator) addInputRows() error {
 	report, pageCount := *template, 0
 	s.report = &report
 	defer func() { s.report = nil }()
-	report.shouldStop = func(unreadSpans []kv.Span) bool {
+	report.shouldStop = func(unreadSpans []kvkey.Span) bool {
 		pageCount++
 		isLong := pageCount >= pagesBeforeDistribution || s.Txn.Stats().CrossRegionRoundTrips >= roundTripsBeforeDistribution
 		return isLong && !it.isFull() && len(distributor.DivideSpans(unreadSpans)) > 1
@@ -178,7 +179,7 @@ func (it *aggregateIterator) addInputRows() error {
 }
 
 // mergeParts returns the spans that the gateway must read itself.
-func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *reportRun) (localSpans []kv.Span, _ error) {
+func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *reportRun) (localSpans []kvkey.Span, _ error) {
 	// The parts cannot move the snapshot or wait for it on behalf of this transaction.
 	if err := it.s.Txn.RequireSnapshot(it.s.Ctx, kv.SettledSnapshot); err != nil {
 		return nil, err
@@ -231,7 +232,7 @@ func (st *Statement) getReportTemplate() *reportRun {
 }
 
 // RunReportPart aggregates the first rows of spans. The result is nil if st is not the plan of planHash.
-func (st *Statement) RunReportPart(c *Context, parameters []types.Value, planHash uint64, spans []kv.Span) (_ *PartialResult, err error) {
+func (st *Statement) RunReportPart(c *Context, parameters []types.Value, planHash uint64, spans []kvkey.Span) (_ *PartialResult, err error) {
 	defer pgerror.RecoverRaised(&err)
 	template := st.getReportTemplate()
 	if template == nil || template.hashPlan() != planHash {
@@ -241,7 +242,7 @@ func (st *Statement) RunReportPart(c *Context, parameters []types.Value, planHas
 	defer c.TemporaryFiles.closeFiles(func(_ TemporaryFile, owner *State) bool { return owner == s })
 	c.Statement, s.Parameters, s.report, aggregate.saved = st, parameters, &report, report.getPartSlots()
 	it, deadline := aggregate.NewIterator(s).(*aggregateIterator), time.Now().Add(partDuration)
-	report.assignedSpans, report.shouldStop = spans, func([]kv.Span) bool { return it.isFull() || time.Now().After(deadline) }
+	report.assignedSpans, report.shouldStop = spans, func([]kvkey.Span) bool { return it.isFull() || time.Now().After(deadline) }
 	if err := it.Open(); err != nil || it.overflow != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/table"
@@ -41,7 +42,7 @@ type Context struct {
 	Host Host
 	// Regions is the result of schema.Catalog.GetRegions.
 	Regions     []string
-	LocalRegion kv.RegionID
+	LocalRegion clusterid.RegionID
 	Sequences   *table.Sequences
 	// Timeouts are those of the statement, for the separate transactions that it runs.
 	Timeouts kv.StatementOptions
@@ -271,6 +272,6 @@ func (s *State) appendToKey(value types.Value) {
 }
 
 // FindNearestHome returns the index of LocalRegion in homes, or 0 if that region is being added or dropped.
-func (c *Context) FindNearestHome(homes []kv.RegionID) int {
+func (c *Context) FindNearestHome(homes []clusterid.RegionID) int {
 	return max(slices.Index(homes, c.LocalRegion), 0)
 }

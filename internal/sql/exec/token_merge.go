@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/inverted"
 )
 
@@ -41,7 +42,7 @@ var afterAllKeys = []byte{afterPrefix}
 func (r *indexReader) mergeTokens(start int, scans []kv.Scan, options kv.ReadOptions) error {
 	t := r.tokens
 	for _, scan := range r.scans[len(t.merges):] {
-		t.merges = append(t.merges, newTokenMerge(scan.Span.Start[:kv.IndexPrefixLength], t.spans))
+		t.merges = append(t.merges, newTokenMerge(scan.Span.Start[:kvkey.IndexPrefixLength], t.spans))
 	}
 	merges := t.merges[start:][:len(scans)]
 	options.Join = nil
@@ -77,10 +78,10 @@ func (r *indexReader) mergeTokens(start int, scans []kv.Scan, options kv.ReadOpt
 	return err
 }
 
-func newTokenMerge(indexPrefix []byte, spans []kv.Span) tokenMerge {
+func newTokenMerge(indexPrefix []byte, spans []kvkey.Span) tokenMerge {
 	m := tokenMerge{make([]postingList, len(spans)), len(indexPrefix) + len(spans[0].Start)}
 	for i, span := range spans {
-		m.lists[i].scan.Span = kv.Span{Start: slices.Concat(indexPrefix, span.Start), End: slices.Concat(indexPrefix, span.End)}
+		m.lists[i].scan.Span = kvkey.Span{Start: slices.Concat(indexPrefix, span.Start), End: slices.Concat(indexPrefix, span.End)}
 	}
 	return m
 }

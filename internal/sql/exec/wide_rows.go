@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // The size of a row is known only once it has been read. If the rows of one request exceed 1/requestBudgetDivisor of
@@ -74,7 +75,7 @@ func (r *indexReader) getNextPrimaryRows(p *page, pairs []kv.Pair) error {
 	return r.account.grow(r.s, growth)
 }
 
-func countRowBytes(rows []kv.Row) (byteCount int) {
+func countRowBytes(rows []kvrow.Row) (byteCount int) {
 	for _, row := range rows {
 		byteCount += len(row)
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -38,15 +40,15 @@ func (h planHost) RestrictTo(user schema.OID) (restore func()) {
 }
 
 // GuessHome uses a bounded-stale read, which waits for no closed timestamp.
-func (h planHost) GuessHome(index *table.Index, key []byte) kv.RegionID {
+func (h planHost) GuessHome(index *table.Index, key []byte) clusterid.RegionID {
 	txn := h.node.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
 	txn.BeginStatement(h.Txn.NewStatementOptions(maxGuessStaleness))
 	keys := [][]byte{slices.Clone(key)}
 	if err := table.SearchOtherHomes(h.Context.Ctx, txn, index.Layout.Homes, keys, kv.ReadOptions{}); err != nil {
-		return kv.GlobalHome // The statement's own search follows, and reports the error if it lasts.
+		return clusterid.GlobalHome // The statement's own search follows, and reports the error if it lasts.
 	}
-	return kv.GetPartition(keys[0]).Home
+	return kvkey.GetPartition(keys[0]).Home
 }
 
 func (h planHost) FinishAnalysis(writes bool) (analysis exec.Analysis, err error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -40,7 +41,7 @@ func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.
 		return nil
 	}
 	primary := s.getPrimaryIndex(catalog, relation)
-	decoder, prefix := primary.NewDecoder([]int{expiry.Ordinal}), primary.AppendPrefix(nil, kv.RegionID(payload.Home))
+	decoder, prefix := primary.NewDecoder([]int{expiry.Ordinal}), primary.AppendPrefix(nil, clusterid.RegionID(payload.Home))
 	row, isExpired := make([]types.Value, len(relation.Columns)), expiry.NewFilter(time.Now())
 	var keys [][]byte
 	for _, pair := range pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{Columns: decoder.Columns, IsUntracked: true})) {

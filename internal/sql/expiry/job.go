@@ -12,9 +12,11 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -63,7 +65,7 @@ func (s service) discoverJobs(ctx context.Context) error {
 		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(relation) != nil }) {
 			for _, home := range s.getPrimaryIndex(catalog, relation).Layout.Homes {
 				description := catalog.GetFullName(relation)
-				if home != kv.GlobalHome {
+				if home != clusterid.GlobalHome {
 					description += " in " + s.node.Store.GetRegionName(home)
 				}
 				definitions = append(definitions, jobs.Definition{
@@ -77,21 +79,21 @@ func (s service) discoverJobs(ctx context.Context) error {
 }
 
 // listSpans returns none once the job has nothing more to do.
-func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kv.Span {
+func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kvkey.Span {
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
 	if findExpiry(relation) == nil || relation.Owner != payload.Owner {
 		return nil
 	}
-	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kv.Span) bool {
-		return kv.GetPartition(span.Start).Home != kv.RegionID(payload.Home)
+	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kvkey.Span) bool {
+		return kvkey.GetPartition(span.Start).Home != clusterid.RegionID(payload.Home)
 	})
 }
 
 func (s service) runScan(ctx context.Context, job *jobs.Execution) error {
 	payload := new(jobspb.RowExpiry)
 	pgerror.Raise(job.DecodePayload(payload))
-	var spans []kv.Span
+	var spans []kvkey.Span
 	for isDue := false; !isDue; {
 		pgerror.Raise(job.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 			if spans = s.listSpans(ctx, txn, payload); len(spans) == 0 {

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/sqltxn"
 )
@@ -28,7 +29,7 @@ const (
 // combiningKey is equal for the requests that may share a transaction.
 type combiningKey struct {
 	escrow             string
-	group              kv.GroupID
+	group              clusterid.GroupID
 	schemaVersion      int64
 	unavailableTimeout time.Duration
 	isRegionDurable    bool

@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
@@ -21,7 +22,7 @@ type request struct {
 	database      schema.OID
 	// settings is the result of settings.State.Encode.
 	settings      []byte
-	gatewayRegion kv.RegionID
+	gatewayRegion clusterid.RegionID
 	pid           int32
 	// escrow is kv.ForwardError.EncodedEscrow.
 	escrow []byte

@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/types"
@@ -58,7 +59,7 @@ func (s *Sender) WatchQuery(plan *executor.Plan, values []types.Value, output Ou
 
 // isWorthForwarding reports whether a query with stats should run in the home of key, which it is about to read.
 func isWorthForwarding(stats kv.Stats, key []byte) bool {
-	return stats.CrossRegionRoundTrips >= roundTripsBeforeForwarding && stats.Regions&(1<<kv.GetPartition(key).Home) != 0
+	return stats.CrossRegionRoundTrips >= roundTripsBeforeForwarding && stats.Regions&(1<<kvkey.GetPartition(key).Home) != 0
 }
 
 func (q *watchedQuery) ObserveRemoteRead(key []byte) error {

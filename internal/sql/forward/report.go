@@ -9,8 +9,10 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -26,7 +28,7 @@ const (
 // reportPart makes a request run a part of its query (exec/report.go).
 type reportPart struct {
 	planHash uint64
-	spans    []kv.Span
+	spans    []kvkey.Span
 	snapshot hlc.Timestamp
 	// transactionMicros and statementMicros are the gateway's now() and statement_timestamp().
 	transactionMicros, statementMicros int64
@@ -45,7 +47,7 @@ type partialResult struct {
 	// values is a types.UntypedRow of valueCount values, without records.
 	valueCount  int
 	values      []byte
-	unreadSpans []kv.Span
+	unreadSpans []kvkey.Span
 	isFull      bool
 }
 
@@ -57,8 +59,8 @@ func (r *partialResult) Code(c *codec.Codec) {
 }
 
 // DivideSpans implements exec.ReportDistributor.
-func (q *watchedQuery) DivideSpans(spans []kv.Span) (parts [][]kv.Span) {
-	indexes := map[kv.GroupID]int{}
+func (q *watchedQuery) DivideSpans(spans []kvkey.Span) (parts [][]kvkey.Span) {
+	indexes := map[clusterid.GroupID]int{}
 	for _, rest := range spans {
 		for !rest.IsEmpty() {
 			group, boundary := q.sender.node.executors.Store.RouteSpan(rest)
@@ -68,7 +70,7 @@ func (q *watchedQuery) DivideSpans(spans []kv.Span) (parts [][]kv.Span) {
 			if boundary == nil {
 				boundary = rest.End
 			}
-			parts[indexes[group]] = append(parts[indexes[group]], kv.Span{Start: rest.Start, End: boundary})
+			parts[indexes[group]] = append(parts[indexes[group]], kvkey.Span{Start: rest.Start, End: boundary})
 			rest.Start = boundary
 		}
 	}
@@ -76,7 +78,7 @@ func (q *watchedQuery) DivideSpans(spans []kv.Span) (parts [][]kv.Span) {
 }
 
 // RunParts implements exec.ReportDistributor. The gateway meets the cause of a failure again, if that lasts.
-func (q *watchedQuery) RunParts(planHash uint64, parts [][]kv.Span) ([]*exec.PartialResult, error) {
+func (q *watchedQuery) RunParts(planHash uint64, parts [][]kvkey.Span) ([]*exec.PartialResult, error) {
 	s, c := q.sender, &q.sender.executor.Context
 	template, results := s.newRequest(q.plan, q.values), make([]*exec.PartialResult, len(parts))
 	template.timeout = maxPartDuration

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/sqltxn"
@@ -127,7 +128,7 @@ func (w *worker) runRequest(encoded []byte) (err error) {
 			return err
 		}
 	}
-	if w.statement, err = w.executor.FindStatement(kv.ViewKey(request.text)); err != nil {
+	if w.statement, err = w.executor.FindStatement(kvkey.ViewKey(request.text)); err != nil {
 		return ErrDeclined
 	}
 	return w.runStatement()

@@ -10,10 +10,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -46,7 +48,7 @@ type Decoder struct {
 	plugin plugin
 
 	// descriptors has the rows of catalog, and of a schema change that hasNewDescriptors announces.
-	descriptors       map[string]kv.Row
+	descriptors       map[string]kvrow.Row
 	hasNewDescriptors bool
 	catalog           *schema.Catalog
 	// catalogAt is the timestamp of the last commit that catalog reflects. checkedAt is that of the catalog which had
@@ -101,9 +103,9 @@ func (d *Decoder) readDescriptors(ctx context.Context) error {
 		if err := txn.RequireSnapshot(ctx, kv.FixedSnapshot); err != nil {
 			return err
 		}
-		d.descriptors, d.checkedAt = map[string]kv.Row{}, txn.ReadTimestamp()
+		d.descriptors, d.checkedAt = map[string]kvrow.Row{}, txn.ReadTimestamp()
 		for scans := []kv.Scan{{Span: schema.DescriptorSpan}}; !scans[0].Done; {
-			if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+			if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 				return err
 			}
 			for _, pair := range scans[0].Pairs {
@@ -117,7 +119,7 @@ func (d *Decoder) readDescriptors(ctx context.Context) error {
 // undoSchemaChanges takes the descriptors from checkedAt back to position.
 func (d *Decoder) undoSchemaChanges(ctx context.Context) error {
 	stream := d.hold.node.Feeds.Open(feed.Options{
-		After: d.position, Homes: []kv.RegionID{kv.GlobalHome}, Indexes: changelog.IndexSet{descriptorIndex: true},
+		After: d.position, Homes: []clusterid.RegionID{clusterid.GlobalHome}, Indexes: changelog.IndexSet{descriptorIndex: true},
 	})
 	defer stream.Close()
 	isUndone := map[string]bool{}
@@ -137,7 +139,7 @@ func (d *Decoder) undoSchemaChanges(ctx context.Context) error {
 }
 
 func (d *Decoder) decodeCatalog() *schema.Catalog {
-	maps.DeleteFunc(d.descriptors, func(_ string, row kv.Row) bool { return row == nil })
+	maps.DeleteFunc(d.descriptors, func(_ string, row kvrow.Row) bool { return row == nil })
 	d.catalog = pgerror.Must(schema.DecodeCatalog(d.descriptors, d.catalog))
 	return d.catalog
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -60,7 +61,7 @@ func (n *Node) handle(method transport.Method, getReply func(payload []byte) any
 }
 
 // callNode reports whether node has answered.
-func (n *Node) callNode(ctx context.Context, node kv.NodeID, method transport.Method, payload []byte, reply any) bool {
+func (n *Node) callNode(ctx context.Context, node clusterid.NodeID, method transport.Method, payload []byte, reply any) bool {
 	host := n.Feeds.Host
 	callee := host.GetTopology().Nodes[node]
 	return callee != nil && json.Unmarshal(host.PollNodes(ctx, []*topology.Node{callee}, method, payload)[node], reply) == nil
@@ -68,7 +69,7 @@ func (n *Node) callNode(ctx context.Context, node kv.NodeID, method transport.Me
 
 // HoldID identifies a Hold in the cluster.
 type HoldID struct {
-	Node   kv.NodeID
+	Node   clusterid.NodeID
 	Number int64
 }
 
@@ -177,7 +178,7 @@ func (n *Node) ExportSnapshot(snapshot ExportedSnapshot) (name string, withdraw 
 
 // FindSnapshot returns the snapshot that any node has exported as name.
 func (n *Node) FindSnapshot(ctx context.Context, name string) (snapshot ExportedSnapshot, err error) {
-	var node kv.NodeID
+	var node clusterid.NodeID
 	var number uint64
 	if _, err := fmt.Sscanf(name, snapshotNameFormat, &node, &number); err == nil && n.Feeds.Host.GetTopology().Nodes[node] != nil &&
 		!n.callNode(ctx, node, protocol.MethodFindSnapshot, []byte(name), &snapshot) {

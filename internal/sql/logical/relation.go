@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -147,7 +147,7 @@ func (r *relation) compileFilters(d *Decoder) {
 }
 
 // decodeRow returns nil for an absent row.
-func (r *relation) decodeRow(key []byte, stored kv.Row, row []types.Value) []types.Value {
+func (r *relation) decodeRow(key []byte, stored kvrow.Row, row []types.Value) []types.Value {
 	if stored == nil {
 		return nil
 	}

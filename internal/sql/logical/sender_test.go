@@ -12,12 +12,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
 
-func connectForReplication(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) *pgconn.PgConn {
+func connectForReplication(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) *pgconn.PgConn {
 	t.Helper()
 	config := cluster.Connect(node).Config().Config
 	config.RuntimeParams["replication"] = "database"
@@ -80,7 +80,7 @@ func (c *consumer) receiveFor(duration time.Duration) (err error) {
 }
 
 // startCounter increments a row until the returned function is called.
-func startCounter(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) (stop func()) {
+func startCounter(t *testing.T, cluster *servertest.Cluster, node clusterid.NodeID) (stop func()) {
 	connection, done := cluster.Connect(node), make(chan struct{})
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
@@ -112,7 +112,7 @@ func TestConsumerResumesThroughAnyNode(t *testing.T) {
 		executeEach(t, operator, "BEGIN", "SET TRANSACTION SNAPSHOT '"+slot.SnapshotName+"'")
 		c := consumer{values: []int{servertest.QueryValue[int](t, operator, "SELECT n FROM counter")}}
 		executeEach(t, operator, "COMMIT")
-		for _, node := range []kv.NodeID{5, 8, 3} {
+		for _, node := range []clusterid.NodeID{5, 8, 3} {
 			c.connection = connectForReplication(t, cluster, node)
 			testutil.RequireNoError(t, startReplication(t, c.connection, c.position))
 			if err := startReplication(t, connectForReplication(t, cluster, 1), 0); servertest.GetSQLState(err) != "55006" {

@@ -9,8 +9,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -147,7 +147,7 @@ func (t *transaction) addChange(index changelog.IndexID, change *feed.Change) {
 	case t.rewritten[index]:
 		// The copy cannot be told from the transaction's other changes, so the row is replaced if the consumer has it.
 		if newRow == nil {
-			t.sendDeletion(r, r.decodeRow(change.Key, kv.NewRow(nil), r.oldRow))
+			t.sendDeletion(r, r.decodeRow(change.Key, kvrow.NewRow(nil), r.oldRow))
 		} else if t.sendDeletion(r, newRow); r.publishesRow(schema.PublishesInsert, newRow) {
 			t.queueInsertion(r, newRow)
 		}
@@ -198,7 +198,7 @@ func (t *transaction) addUpdate(r *relation, change *feed.Change, oldRow, newRow
 
 // isInvisible reports whether an update changes at most hidden and dropped columns, as a schema change does.
 func (r *relation) isInvisible(change *feed.Change) bool {
-	isVisible := func(id kv.ColumnID) bool {
+	isVisible := func(id kvrow.ColumnID) bool {
 		column := r.table.GetColumn(id)
 		return column != nil && !column.Hidden
 	}

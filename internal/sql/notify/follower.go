@@ -8,8 +8,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -30,7 +30,7 @@ func (h *Hub) startFollowingLocked(since hlc.Timestamp) {
 	ctx, cancel := context.WithCancel(context.Background())
 	h.stopFollowing = cancel
 	h.tasks.Go(func() {
-		isFollowed := map[kv.NodeID]bool{}
+		isFollowed := map[clusterid.NodeID]bool{}
 		for ; ctx.Err() == nil; h.maybeStopFollowing() {
 			for _, peer := range h.config.ListPeers() {
 				if !isFollowed[peer] {
@@ -55,7 +55,7 @@ func (h *Hub) maybeStopFollowing() {
 // follower copies the outbox of peer to the inbox of hub.
 type follower struct {
 	hub      *Hub
-	peer     kv.NodeID
+	peer     clusterid.NodeID
 	position pollRequest
 	// failingSince is zero unless the latest poll has failed.
 	failingSince hlc.Timestamp

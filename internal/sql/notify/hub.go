@@ -23,8 +23,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -50,7 +50,7 @@ type Config struct {
 	Clock     *hlc.Clock
 	Transport *transport.Transport
 	// ListPeers returns the other nodes of the cluster. It requires Transport.
-	ListPeers func() []kv.NodeID
+	ListPeers func() []clusterid.NodeID
 	// PreviousEnd is what the node's previous process passed to SaveEnd, or zero if that process did not call it.
 	PreviousEnd hlc.Timestamp
 	// SaveEnd stores the time after which the node has published nothing. Drain requires it.
@@ -71,7 +71,7 @@ type Hub struct {
 	outboxChanged chan struct{}
 	isClosed      bool
 	// lastPolls has the time of each follower's latest poll, until it has received the end of the closed outbox.
-	lastPolls map[kv.NodeID]time.Time
+	lastPolls map[clusterid.NodeID]time.Time
 	listeners map[topic]map[*Listener]bool
 	// pendingListeners may have unread entries in inbox.
 	pendingListeners map[*Listener]bool
@@ -87,7 +87,7 @@ type topic struct {
 // NewHub returns a hub that serves the polls of other nodes.
 func NewHub(config Config) *Hub {
 	h := &Hub{
-		config: config, processID: 1 + rand.Int64N(math.MaxInt64), lastPolls: map[kv.NodeID]time.Time{},
+		config: config, processID: 1 + rand.Int64N(math.MaxInt64), lastPolls: map[clusterid.NodeID]time.Time{},
 		listeners: map[topic]map[*Listener]bool{}, pendingListeners: map[*Listener]bool{},
 	}
 	h.outbox.droppedThrough = cmp.Or(config.PreviousEnd, config.Clock.Now())
@@ -220,6 +220,6 @@ func (h *Hub) Close() {
 func (h *Hub) hasFollowers() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	maps.DeleteFunc(h.lastPolls, func(_ kv.NodeID, lastPoll time.Time) bool { return time.Since(lastPoll) > callTimeout })
+	maps.DeleteFunc(h.lastPolls, func(_ clusterid.NodeID, lastPoll time.Time) bool { return time.Since(lastPoll) > callTimeout })
 	return len(h.lastPolls) > 0
 }

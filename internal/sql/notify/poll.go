@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 )
 
@@ -69,7 +69,7 @@ func (h *Hub) handlePoll(call transport.Request) {
 }
 
 // readOutbox also returns a channel to wait for if the response has nothing new.
-func (h *Hub) readOutbox(follower kv.NodeID, request pollRequest) (_ *pollResponse, changed <-chan struct{}) {
+func (h *Hub) readOutbox(follower clusterid.NodeID, request pollRequest) (_ *pollResponse, changed <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	entries := h.outbox.entries

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -109,9 +109,9 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	return "(" + expression + ")"
 }
 
-func formatColumnList(table *schema.Table, ids []kv.ColumnID) string {
+func formatColumnList(table *schema.Table, ids []kvrow.ColumnID) string {
 	return "(" + strings.Join(mapSlice(ids,
-		func(id kv.ColumnID) string { return types.QuoteIdentifier(table.GetColumn(id).Name) }), ", ") + ")"
+		func(id kvrow.ColumnID) string { return types.QuoteIdentifier(table.GetColumn(id).Name) }), ", ") + ")"
 }
 
 func formatInclude(table *schema.Table, index *schema.Index) string {

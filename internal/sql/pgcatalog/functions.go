@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -129,7 +129,7 @@ func defineCommentFunctions() {
 	}
 	defineInquiry("col_description(oid, int4) text", func(s snapshot, arguments []types.Value) any {
 		if table := s.Catalog.GetTable(getOID(arguments[0])); table != nil {
-			if column := table.GetColumn(kv.ColumnID(arguments[1].Int())); column != nil {
+			if column := table.GetColumn(kvrow.ColumnID(arguments[1].Int())); column != nil {
 				return column.Comment
 			}
 		}

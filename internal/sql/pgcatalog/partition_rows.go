@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -42,7 +42,7 @@ func definePartitionFunctions() {
 }
 
 // findKeyColumn returns the column that the expression text of a partition key is, or 0.
-func findKeyColumn(table *schema.Table, text string) kv.ColumnID {
+func findKeyColumn(table *schema.Table, text string) kvrow.ColumnID {
 	for _, column := range listVisibleColumns(table) {
 		if types.QuoteIdentifier(column.Name) == text {
 			return column.ID
@@ -102,7 +102,7 @@ func addPartitionedTables(s *rowSet) {
 			continue
 		}
 		added := s.add("partrelid", table.OID, "partstrat", chooseValue(key.IsRange, "r", "l"), "partnatts", len(key.Expressions),
-			"partattrs", toVector(mapSlice(key.Expressions, func(text string) kv.ColumnID { return findKeyColumn(table, text) })))
+			"partattrs", toVector(mapSlice(key.Expressions, func(text string) kvrow.ColumnID { return findKeyColumn(table, text) })))
 		for _, partition := range s.Catalog.ListPartitions(table) {
 			if partition.PartitionBound.IsDefault {
 				added.set("partdefid", partition.OID)

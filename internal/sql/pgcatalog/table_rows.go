@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -87,7 +87,7 @@ func addAttributes(s *rowSet) {
 	for _, table := range s.listTables() {
 		options := s.listFirstColumnOptions(table)
 		for number := 1; number <= countAttributes(table); number++ {
-			column := table.GetColumn(kv.ColumnID(number))
+			column := table.GetColumn(kvrow.ColumnID(number))
 			if column == nil || column.Hidden { // pg_dump requires consecutive numbers.
 				s.add("attrelid", table.OID, "attnum", number,
 					"attname", fmt.Sprintf("........pg.dropped.%d........", number), "attisdropped", true)
@@ -108,7 +108,7 @@ func addAttributes(s *rowSet) {
 
 // visitColumnDefaults numbers the defaults, which have no stored OID, in the order of their columns.
 func (s snapshot) visitColumnDefaults(
-	visit func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string),
+	visit func(oid schema.OID, table *schema.Table, column kvrow.ColumnID, expression string),
 ) {
 	oid := schema.FirstUserOID
 	for _, table := range s.listTables() {
@@ -122,7 +122,7 @@ func (s snapshot) visitColumnDefaults(
 }
 
 func addColumnDefaults(s *rowSet) {
-	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string) {
+	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kvrow.ColumnID, expression string) {
 		s.add("oid", oid, "adrelid", table.OID, "adnum", column,
 			"adbin", s.labelLiteral(expression, table.GetColumn(column).Type))
 	})
@@ -202,7 +202,7 @@ func addDependencies(s *rowSet) {
 	s.addRoutineDependencies()
 	s.addTriggerDependencies()
 	environment := s.newViewEnvironment()
-	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
+	addDependency := func(catalog string, oid, referenced schema.OID, column kvrow.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
 			"refobjid", referenced, "refobjsubid", column, "deptype", kind)
 	}
@@ -255,7 +255,7 @@ func addDependencies(s *rowSet) {
 			}
 		}
 	}
-	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string) {
+	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kvrow.ColumnID, expression string) {
 		addDependency("pg_attrdef", oid, table.OID, column, automatic)
 		for _, literal := range regclassLiteral.FindAllString(expression, -1) {
 			if referenced, ok := s.resolveRegclassLiteral(literal); ok {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -157,7 +157,7 @@ func addStandardTriggers(s *rowSet) {
 
 func addTriggeredUpdateColumns(s *rowSet) {
 	s.visitTriggers(func(table *schema.Table, t *schema.Trigger) {
-		for _, id := range chooseValue(s.canSeeTriggers(table), t.Columns, []kv.ColumnID(nil)) {
+		for _, id := range chooseValue(s.canSeeTriggers(table), t.Columns, []kvrow.ColumnID(nil)) {
 			s.addTriggerRow(table, t).set("event_object_column", table.GetColumn(id).Name)
 		}
 	})

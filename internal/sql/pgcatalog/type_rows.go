@@ -8,7 +8,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -105,7 +105,7 @@ func (s snapshot) listDomainConstraints() (constraints []constraint) {
 }
 
 // addTypeDependency adds a row to pg_depend if t is user-defined.
-func (s *rowSet) addTypeDependency(catalog string, oid schema.OID, column kv.ColumnID, t types.Type) {
+func (s *rowSet) addTypeDependency(catalog string, oid schema.OID, column kvrow.ColumnID, t types.Type) {
 	if t.Definition != nil {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "objsubid", column, "deptype", "n",
 			"refclassid", getCatalogOID("pg_type"), "refobjid", t.GetCatalogOID())
@@ -150,7 +150,7 @@ func (s *rowSet) addTypeDependencies() {
 		}
 		s.addTextDependencies("pg_rewrite", relation.OID, relation.Query)
 	}
-	s.visitColumnDefaults(func(oid schema.OID, _ *schema.Table, _ kv.ColumnID, expression string) {
+	s.visitColumnDefaults(func(oid schema.OID, _ *schema.Table, _ kvrow.ColumnID, expression string) {
 		s.addTextDependencies("pg_attrdef", oid, expression)
 	})
 	for _, u := range s.listDomains() {

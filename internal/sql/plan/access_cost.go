@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/exec"
 )
 
@@ -68,7 +68,7 @@ func (t *tableSource) estimateAccess(a *accessPath, index *boundIndex, r *restri
 	if a.IsLocalFirst() {
 		a.setupCost /= a.homeCount
 	}
-	isRemote := func(home kv.RegionID) bool { return t.layout.IsRemote(home, t.compiler.statistics.LocalRegion) }
+	isRemote := func(home clusterid.RegionID) bool { return t.layout.IsRemote(home, t.compiler.statistics.LocalRegion) }
 	if len(a.Regions) == 0 && !a.IsLocalFirst() && slices.ContainsFunc(t.layout.Homes, isRemote) {
 		a.setupCost += fanOutCost
 		a.cost += (remoteCostFactor - 1) * max(0, a.cost-a.startupCost-maxSkippedRowCount)

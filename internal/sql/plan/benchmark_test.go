@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -33,12 +34,12 @@ var shopQueries = []struct {
 // so that a benchmark measures the executor alone.
 type replayingTxn struct {
 	kv.Txn
-	rows                [][]kv.Row
+	rows                [][]kvrow.Row
 	scans               [][]kv.Scan
 	getCount, scanCount int
 }
 
-func (t *replayingTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) (err error) {
+func (t *replayingTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) (err error) {
 	if t.getCount++; t.getCount > len(t.rows) {
 		err = t.Txn.Get(ctx, keys, options, rows)
 		t.rows = append(t.rows, slices.Clone(rows))

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/tablestats"
@@ -23,7 +25,7 @@ type tracingTxn struct {
 	requests *[]string
 }
 
-func (t tracingTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (t tracingTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	t.recordRequest(fmt.Sprintf("Get keys=%d", len(keys)), keys, options)
 	return t.Txn.Get(ctx, keys, options, rows)
 }
@@ -46,12 +48,12 @@ func (t tracingTxn) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOp
 func (t tracingTxn) recordRequest(summary string, keys [][]byte, options kv.ReadOptions) {
 	var homes []string
 	for home, name := range append([]string{"global"}, t.regions...) {
-		if slices.ContainsFunc(keys, func(key []byte) bool { return int(kv.GetPartition(key).Home) == home }) {
+		if slices.ContainsFunc(keys, func(key []byte) bool { return int(kvkey.GetPartition(key).Home) == home }) {
 			homes = append(homes, name)
 		}
 	}
-	columns := []kv.ColumnID{}
-	for id := kv.ColumnID(1); id < 16; id++ {
+	columns := []kvrow.ColumnID{}
+	for id := kvrow.ColumnID(1); id < 16; id++ {
 		if options.Columns&id.Set() != 0 {
 			columns = append(columns, id)
 		}

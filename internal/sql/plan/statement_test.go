@@ -14,6 +14,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/testutil"
 )
@@ -151,7 +152,7 @@ func TestOperatorsAdaptToMemoryBudget(t *testing.T) {
 // failingTxn fails every Get.
 type failingTxn struct{ kv.Txn }
 
-func (failingTxn) Get(context.Context, [][]byte, kv.ReadOptions, []kv.Row) error {
+func (failingTxn) Get(context.Context, [][]byte, kv.ReadOptions, []kvrow.Row) error {
 	return kv.ErrRestartStatement
 }
 

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/tablestats"
@@ -15,7 +15,7 @@ import (
 type Statistics struct {
 	// GetTable returns nil for a table that has not been sampled. It affects the speed of a plan, never its result.
 	GetTable    func(*schema.Table) *tablestats.Table
-	LocalRegion kv.RegionID
+	LocalRegion clusterid.RegionID
 	// Arguments, unless zero, are those of an execution for which to plan.
 	Arguments Arguments
 

@@ -3,7 +3,7 @@ package plan_test
 import (
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/tablestats"
 )
@@ -22,7 +22,7 @@ func TestShopPlansDoNotDependOnStatistics(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkPlans(t, "testdata/plans/shop", func(relation *schema.Table) *tablestats.Table {
-				columns := map[kv.ColumnID]*tablestats.Column{}
+				columns := map[kvrow.ColumnID]*tablestats.Column{}
 				for _, column := range relation.Columns {
 					columns[column.ID] = sampled.column
 				}

@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/testutil"
 )
@@ -20,7 +21,7 @@ type measuringTxn struct {
 	byteCounts       map[weak.Pointer[byte]]int
 }
 
-func (m measuringTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+func (m measuringTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kvrow.Row) error {
 	err, byteCount := m.Txn.Get(ctx, keys, options, rows), 0
 	for _, row := range rows {
 		byteCount += len(row)

@@ -4,21 +4,22 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 // Damage says where a recovery may have left a table's rows and indexes in disagreement (S20).
 type Damage struct {
 	// UnrepairedHomes await the recovery's repair. No statement uses their secondary indexes, and their rows may have
 	// values from NextColumnID up.
-	UnrepairedHomes []kv.RegionID `json:",omitempty"`
+	UnrepairedHomes []clusterid.RegionID `json:",omitempty"`
 	// IncompleteHomes lists, by StorageID, the homes in which a row has no entry of its own, because it is a
 	// duplicate or its expression fails. No query reads such an index.
-	IncompleteHomes map[uint32][]kv.RegionID `json:",omitempty"`
+	IncompleteHomes map[uint32][]clusterid.RegionID `json:",omitempty"`
 }
 
 // SetMembership returns the set homes with home if isMember is set, and otherwise without it.
-func SetMembership(homes []kv.RegionID, home kv.RegionID, isMember bool) (edited []kv.RegionID) {
+func SetMembership(homes []clusterid.RegionID, home clusterid.RegionID, isMember bool) (edited []clusterid.RegionID) {
 	for _, other := range homes {
 		if other != home {
 			edited = append(edited, other)
@@ -37,12 +38,12 @@ func (t *Table) IsIncomplete(index *Index) bool {
 }
 
 // AddIncompleteHomes does nothing if homes is empty.
-func (d *Damage) AddIncompleteHomes(storageID uint32, homes []kv.RegionID) {
+func (d *Damage) AddIncompleteHomes(storageID uint32, homes []clusterid.RegionID) {
 	if len(homes) == 0 {
 		return
 	}
 	if d.IncompleteHomes == nil {
-		d.IncompleteHomes = map[uint32][]kv.RegionID{}
+		d.IncompleteHomes = map[uint32][]clusterid.RegionID{}
 	}
 	d.IncompleteHomes[storageID] = homes
 }
@@ -53,7 +54,7 @@ func (c *Catalog) HasUnrepairedTables() bool { return len(c.unrepairedTables) > 
 // CheckKey refuses the keys of secondary indexes in Damage.UnrepairedHomes. It implements exec.KeyChecker.
 func (c *Catalog) CheckKey(key []byte, _ bool) error {
 	table := c.unrepairedTables[getStorageID(key)]
-	if table == nil || !slices.Contains(table.Damage.UnrepairedHomes, kv.GetPartition(key).Home) {
+	if table == nil || !slices.Contains(table.Damage.UnrepairedHomes, kvkey.GetPartition(key).Home) {
 		return nil
 	}
 	return table.NewUnrepairedError()

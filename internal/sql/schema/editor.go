@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Editor builds the next catalog. Its Catalog reflects each Put and Remove at once.
@@ -85,7 +87,7 @@ func (e *Editor) Save(txn kv.Txn) error {
 		return nil
 	}
 	if hasChangedRegions {
-		if err := txn.Put(getRegionKey(e.getRegionParity()), e.newVersionRow(), kv.AllColumns); err != nil {
+		if err := txn.Put(getRegionKey(e.getRegionParity()), e.newVersionRow(), kvrow.AllColumns); err != nil {
 			return err
 		}
 	}
@@ -115,13 +117,15 @@ func (e *Editor) Save(txn kv.Txn) error {
 	if err := e.getHeader().checkFieldsActive(txn); err != nil {
 		return err
 	}
-	if err := txn.Put(getDescriptorKey(headerOID), e.getHeader().encode(), kv.AllColumns); err != nil {
+	if err := txn.Put(getDescriptorKey(headerOID), e.getHeader().encode(), kvrow.AllColumns); err != nil {
 		return err
 	}
-	return txn.Put(kv.SchemaVersionKey, e.newVersionRow(), kv.AllColumns)
+	return txn.Put(kvkey.SchemaVersionKey, e.newVersionRow(), kvrow.AllColumns)
 }
 
-func (e *Editor) newVersionRow() kv.Row { return kv.NewRow(nil).AppendInt(versionColumn, e.Version) }
+func (e *Editor) newVersionRow() kvrow.Row {
+	return kvrow.NewRow(nil).AppendInt(versionColumn, e.Version)
+}
 
 func (e *Editor) saveDescriptor(txn kv.Txn, oid OID) error {
 	if descriptor := e.descriptors[oid]; descriptor != nil {
@@ -129,7 +133,7 @@ func (e *Editor) saveDescriptor(txn kv.Txn, oid OID) error {
 		if err := stored.checkFieldsActive(txn); err != nil {
 			return err
 		}
-		return txn.Put(getDescriptorKey(oid), stored.encode().AppendInt(writerColumn, e.Version), kv.AllColumns)
+		return txn.Put(getDescriptorKey(oid), stored.encode().AppendInt(writerColumn, e.Version), kvrow.AllColumns)
 	}
 	return txn.Delete(getDescriptorKey(oid))
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // CurrentEvaluationVersion must increase in each release that changes the result of an immutable expression.
@@ -31,12 +31,12 @@ func (c *Catalog) HasOutdatedIndexes() bool { return len(c.outdatedIndexes) > 0 
 // FindOutdatedIndex returns the index of key if it is outdated in the home of key, and otherwise nil.
 func (c *Catalog) FindOutdatedIndex(key []byte) *Index {
 	index := c.outdatedIndexes[getStorageID(key)]
-	if index == nil || slices.Contains(index.UpgradedHomes, kv.GetPartition(key).Home) {
+	if index == nil || slices.Contains(index.UpgradedHomes, kvkey.GetPartition(key).Home) {
 		return nil
 	}
 	return index
 }
 
 func getStorageID(key []byte) uint32 {
-	return binary.BigEndian.Uint32(key[kv.KeyspacePrefixLength:kv.IndexPrefixLength])
+	return binary.BigEndian.Uint32(key[kvkey.KeyspacePrefixLength:kvkey.IndexPrefixLength])
 }

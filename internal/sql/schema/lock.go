@@ -5,18 +5,20 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // reservedOIDKey holds, in reservedOIDColumn, the end of the OIDs that ReserveOIDRange has returned.
-var reservedOIDKey = kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, 0)
+var reservedOIDKey = kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.SchemaKeyspace, 0)
 
-const reservedOIDColumn kv.ColumnID = 1
+const reservedOIDColumn kvrow.ColumnID = 1
 
 // LockCatalog returns the latest catalog, for a statement that edits it. No other transaction can change it, or
 // reserve OIDs, until txn ends.
 func (c *Cache) LockCatalog(ctx context.Context, txn kv.Txn) (*Catalog, error) {
-	var rows [2]kv.Row
-	keys := [][]byte{kv.SchemaVersionKey, reservedOIDKey}
+	var rows [2]kvrow.Row
+	keys := [][]byte{kvkey.SchemaVersionKey, reservedOIDKey}
 	if err := txn.Get(ctx, keys, kv.ReadOptions{Lock: kv.LockWait}, rows[:]); err != nil {
 		return nil, err
 	}
@@ -33,8 +35,8 @@ func (c *Cache) LockCatalog(ctx context.Context, txn kv.Txn) (*Catalog, error) {
 // ReserveOIDRange returns the first of count OIDs that nothing else uses once txn commits. c comes from
 // LockCatalog. The schema version stays the same.
 func (c *Catalog) ReserveOIDRange(txn kv.Txn, count OID) (OID, error) {
-	row := kv.NewRow(nil).AppendInt(reservedOIDColumn, int64(c.nextOID+count))
-	return c.nextOID, txn.Put(reservedOIDKey, row, kv.AllColumns)
+	row := kvrow.NewRow(nil).AppendInt(reservedOIDColumn, int64(c.nextOID+count))
+	return c.nextOID, txn.Put(reservedOIDKey, row, kvrow.AllColumns)
 }
 
 // LockChanged locks the descriptors that Save would write, and the new names.
@@ -52,5 +54,5 @@ func (e *Editor) LockChanged(ctx context.Context, txn kv.Txn) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return txn.Get(ctx, keys, kv.ReadOptions{Lock: kv.LockWait}, make([]kv.Row, len(keys)))
+	return txn.Get(ctx, keys, kv.ReadOptions{Lock: kv.LockWait}, make([]kvrow.Row, len(keys)))
 }

@@ -3,7 +3,7 @@ package schema
 import "slices"
 
 // A partitioned table stores no rows: its indexes stay empty. Each partition is a table with the same visible columns,
-// in any order, and with a check that has IsPartitionBound. This is unrelated to kv.Partition.
+// in any order, and with a check that has IsPartitionBound. This is unrelated to kvkey.Partition.
 
 // PartitionKey is the PARTITION BY clause of a table.
 type PartitionKey struct {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // Operations is a set of kinds of change.
@@ -37,8 +39,8 @@ type PublicationEntry struct {
 	// OID is that of pg_publication_rel.
 	OID, Publication OID
 	// Columns, unless empty, and Filter, unless empty, limit what is published.
-	Columns []kv.ColumnID `json:",omitempty"`
-	Filter  string        `json:",omitempty"`
+	Columns []kvrow.ColumnID `json:",omitempty"`
+	Filter  string           `json:",omitempty"`
 	// Operations is that of the publication. Only FindEntry sets it.
 	Operations Operations `json:"-"`
 }
@@ -172,10 +174,10 @@ func (c *Catalog) removePublication(removed *Publication) {
 }
 
 // DescriptorSpan holds the rows of a catalog.
-var DescriptorSpan = kv.PrefixSpan(getDescriptorPrefix())
+var DescriptorSpan = kvkey.PrefixSpan(getDescriptorPrefix())
 
 // DecodeCatalog returns the catalog of the rows of DescriptorSpan, by key. It shares descriptors with previous, which may be nil.
-func DecodeCatalog(rows map[string]kv.Row, previous *Catalog) (*Catalog, error) {
+func DecodeCatalog(rows map[string]kvrow.Row, previous *Catalog) (*Catalog, error) {
 	if previous == nil {
 		previous = newCatalog()
 	}

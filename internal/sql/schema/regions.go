@@ -4,7 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 )
 
 // S22: the regions that can hold rows change in steps, each of which is a generation. A region is read-only for at
@@ -31,10 +32,10 @@ const (
 type regionList struct {
 	Generation int64
 	Names      []string
-	States     map[kv.RegionID]RegionState
+	States     map[clusterid.RegionID]RegionState
 }
 
-// GetRegions returns the name of kv.RegionID n at index n-1, or "" if that region cannot hold rows.
+// GetRegions returns the name of clusterid.RegionID n at index n-1, or "" if that region cannot hold rows.
 // initial is the result of kv.Store.InitialRegions.
 func (c *Catalog) GetRegions(initial []string) []string {
 	if c.regions.Generation == 0 {
@@ -49,19 +50,21 @@ func ListRegionNames(regions []string) []string {
 }
 
 // FindRegion returns the region called name in a result of GetRegions.
-func FindRegion(regions []string, name string) (region kv.RegionID, exists bool) {
+func FindRegion(regions []string, name string) (region clusterid.RegionID, exists bool) {
 	index := slices.Index(regions, name)
-	return kv.RegionID(index + 1), index >= 0 && name != ""
+	return clusterid.RegionID(index + 1), index >= 0 && name != ""
 }
 
 // GetRegionState returns the state of region.
-func (c *Catalog) GetRegionState(region kv.RegionID) RegionState { return c.regions.States[region] }
+func (c *Catalog) GetRegionState(region clusterid.RegionID) RegionState {
+	return c.regions.States[region]
+}
 
 // GetRegionGeneration returns a number that each change of the regions raises.
 func (c *Catalog) GetRegionGeneration() int64 { return c.regions.Generation }
 
 // ListReadOnlyRegions returns the regions in which no further row may be stored.
-func (c *Catalog) ListReadOnlyRegions() (regions []kv.RegionID) {
+func (c *Catalog) ListReadOnlyRegions() (regions []clusterid.RegionID) {
 	for region, state := range c.regions.States {
 		if state != RegionOpen && state != RegionDropped {
 			regions = append(regions, region)
@@ -71,7 +74,7 @@ func (c *Catalog) ListReadOnlyRegions() (regions []kv.RegionID) {
 }
 
 // SetRegionState starts the next generation, in which region is called name and has state.
-func (e *Editor) SetRegionState(initial []string, region kv.RegionID, name string, state RegionState) {
+func (e *Editor) SetRegionState(initial []string, region clusterid.RegionID, name string, state RegionState) {
 	names := e.GetRegions(initial)
 	names = slices.Concat(names, make([]string, max(int(region)-len(names), 0)))
 	names[region-1] = name
@@ -88,5 +91,5 @@ func (c *Catalog) getRegionParity() int { return int(c.regions.Generation % 2) }
 
 // getRegionKey returns the row that the users of a generation depend on, and that the next but one writes.
 func getRegionKey(parity int) []byte {
-	return append(kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, regionIndex), byte(parity))
+	return append(kvkey.AppendIndexPrefix(nil, kvkey.LeasedGlobal, kvkey.SchemaKeyspace, regionIndex), byte(parity))
 }

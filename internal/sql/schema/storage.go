@@ -14,9 +14,11 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
-// The indexes of kv.SchemaKeyspace. Descriptors and search rows are in kv.LeasedGlobal; package table
+// The indexes of kvkey.SchemaKeyspace. Descriptors and search rows are in kvkey.LeasedGlobal; package table
 // and package ddl own the others.
 const (
 	descriptorIndex uint32 = iota + 1
@@ -36,12 +38,12 @@ const (
 	descriptorFormat = 1
 	headerOID        = 0
 
-	formatColumn   kv.ColumnID = 1
-	documentColumn kv.ColumnID = 2
+	formatColumn   kvrow.ColumnID = 1
+	documentColumn kvrow.ColumnID = 2
 	// writerColumn is the schema version that wrote a descriptor's row, so no two writes store the same value.
-	writerColumn kv.ColumnID = 3
-	// versionColumn is the column of kv.SchemaVersionKey.
-	versionColumn kv.ColumnID = 1
+	writerColumn kvrow.ColumnID = 3
+	// versionColumn is the column of kvkey.SchemaVersionKey.
+	versionColumn kvrow.ColumnID = 1
 )
 
 // document is the stored form of a descriptor or of the header. Go field names are part of the format.
@@ -97,12 +99,12 @@ func (d document) getDescriptor() Descriptor {
 	return nil
 }
 
-func (d document) encode() kv.Row {
+func (d document) encode() kvrow.Row {
 	text, err := json.Marshal(d)
 	if err != nil {
 		panic(fmt.Sprintf("schema: descriptor is not serializable: %v", err))
 	}
-	return kv.NewRow(nil).AppendInt(formatColumn, descriptorFormat).AppendBytes(documentColumn, text)
+	return kvrow.NewRow(nil).AppendInt(formatColumn, descriptorFormat).AppendBytes(documentColumn, text)
 }
 
 // checkFieldsActive refuses a document that the binary of an older node could not decode.
@@ -118,7 +120,7 @@ func (d document) checkFieldsActive(txn kv.Txn) error {
 	return err
 }
 
-func decodeDocument(row kv.Row) (document, error) {
+func decodeDocument(row kvrow.Row) (document, error) {
 	var decoded document
 	fields := row.Fields()
 	if !fields.Next() || fields.Int != descriptorFormat {
@@ -176,14 +178,14 @@ func (c *Catalog) UnmarshalJSON(text []byte) error {
 }
 
 func getDescriptorPrefix() []byte {
-	return kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, descriptorIndex)
+	return kvkey.AppendIndexPrefix(nil, kvkey.LeasedGlobal, kvkey.SchemaKeyspace, descriptorIndex)
 }
 
 // ListCatalogSpans returns the rows that Cache.GetCatalog reads, and the states of sequences.
-func ListCatalogSpans() []kv.Span {
-	return []kv.Span{
-		kv.PrefixSpan(kv.SchemaVersionKey), kv.PrefixSpan(getDescriptorPrefix()),
-		kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, SequenceStateIndex)),
+func ListCatalogSpans() []kvkey.Span {
+	return []kvkey.Span{
+		kvkey.PrefixSpan(kvkey.SchemaVersionKey), kvkey.PrefixSpan(getDescriptorPrefix()),
+		kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.SchemaKeyspace, SequenceStateIndex)),
 	}
 }
 
@@ -259,8 +261,8 @@ func (c *Cache) find(version int64) *Catalog {
 // schema version stands for them in the read set.
 func loadCatalog(ctx context.Context, txn kv.Txn, previous *Catalog) (*Catalog, error) {
 	catalog := newCatalog()
-	for scans := []kv.Scan{{Span: kv.PrefixSpan(getDescriptorPrefix())}}; !scans[0].Done; {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}); err != nil {
+	for scans := []kv.Scan{{Span: kvkey.PrefixSpan(getDescriptorPrefix())}}; !scans[0].Done; {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns, IsUntracked: true}); err != nil {
 			return nil, err
 		}
 		for _, pair := range scans[0].Pairs {
@@ -274,7 +276,7 @@ func loadCatalog(ctx context.Context, txn kv.Txn, previous *Catalog) (*Catalog, 
 
 // addStored adds the header or the descriptor of pair.
 func (c *Catalog) addStored(pair kv.Pair, previous *Catalog) error {
-	oid := OID(binary.BigEndian.Uint64(pair.Key[kv.IndexPrefixLength:]))
+	oid := OID(binary.BigEndian.Uint64(pair.Key[kvkey.IndexPrefixLength:]))
 	if row := previous.rows[oid]; row == string(pair.Row) {
 		c.add(previous.descriptors[oid])
 		c.rows[oid] = row

@@ -4,12 +4,13 @@ import (
 	"bytes"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 // FindStoredRole returns the role name among the rows that scan yields, or nil. It needs no transaction, so the
 // role is only as current as those rows.
-func FindStoredRole(scan func(kv.Span) ([]kv.Pair, error), name string) (*Role, error) {
-	pairs, err := scan(kv.PrefixSpan(getDescriptorPrefix()))
+func FindStoredRole(scan func(kvkey.Span) ([]kv.Pair, error), name string) (*Role, error) {
+	pairs, err := scan(kvkey.PrefixSpan(getDescriptorPrefix()))
 	if err != nil {
 		return nil, err
 	}
@@ -29,8 +30,8 @@ func FindStoredRole(scan func(kv.Span) ([]kv.Pair, error), name string) (*Role, 
 }
 
 // LoadStoredCatalog is FindStoredRole for the whole catalog.
-func LoadStoredCatalog(scan func(kv.Span) ([]kv.Pair, error)) (*Catalog, error) {
-	pairs, err := scan(kv.PrefixSpan(getDescriptorPrefix()))
+func LoadStoredCatalog(scan func(kvkey.Span) ([]kv.Pair, error)) (*Catalog, error) {
+	pairs, err := scan(kvkey.PrefixSpan(getDescriptorPrefix()))
 	catalog, empty := newCatalog(), newCatalog()
 	for i := 0; i < len(pairs) && err == nil; i++ {
 		err = catalog.addStored(pairs[i], empty)

@@ -3,7 +3,9 @@ package schema
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/types"
 )
 
@@ -41,7 +43,7 @@ type Table struct {
 	Kind      Kind
 	// Columns is ordered by ID. Dropped columns are absent.
 	Columns      []Column
-	NextColumnID kv.ColumnID
+	NextColumnID kvrow.ColumnID
 	// Indexes starts with the primary index. It is empty for a view or a sequence.
 	Indexes     []Index      `json:",omitempty"`
 	Checks      []Check      `json:",omitempty"`
@@ -89,7 +91,7 @@ const (
 // Column is one column of a relation.
 type Column struct {
 	// ID is also pg_attribute.attnum.
-	ID      kv.ColumnID
+	ID      kvrow.ColumnID
 	Name    string
 	Type    types.Type
 	NotNull bool `json:",omitempty"`
@@ -104,8 +106,8 @@ type Column struct {
 	// Generated is the expression of GENERATED ALWAYS AS (...) STORED.
 	Generated string `json:",omitempty"`
 	// Missing, if set, is a row whose only field is the value in rows older than the column.
-	Missing kv.Row `json:",omitempty"`
-	Comment string `json:",omitempty"`
+	Missing kvrow.Row `json:",omitempty"`
+	Comment string    `json:",omitempty"`
 }
 
 // LocalityKind is the value of the storage parameter locality.
@@ -122,9 +124,9 @@ const (
 type Locality struct {
 	Kind LocalityKind
 	// Partition is the table's partition. For RegionalByRow only its Class counts.
-	Partition kv.Partition
+	Partition kvkey.Partition
 	// RegionColumn, for RegionalByRow, is the NOT NULL text column that names each row's home.
-	RegionColumn kv.ColumnID `json:",omitempty"`
+	RegionColumn kvrow.ColumnID `json:",omitempty"`
 }
 
 // Index is a primary or secondary index.
@@ -135,7 +137,7 @@ type Index struct {
 	Keyspace, StorageID uint32
 	// Columns are as declared. Package table derives the columns of the stored key from them.
 	Columns []IndexColumn
-	Include []kv.ColumnID `json:",omitempty"`
+	Include []kvrow.ColumnID `json:",omitempty"`
 	// Unique holds across all regions, whether or not Columns has the region column.
 	Unique           bool `json:",omitempty"`
 	NullsNotDistinct bool `json:",omitempty"`
@@ -146,7 +148,7 @@ type Index struct {
 	// EvaluationVersion is the CurrentEvaluationVersion of the release that evaluated the expressions and Predicate.
 	EvaluationVersion int `json:",omitempty"`
 	// UpgradedHomes has the homes in which the entries of an outdated index already have CurrentEvaluationVersion.
-	UpgradedHomes []kv.RegionID `json:",omitempty"`
+	UpgradedHomes []clusterid.RegionID `json:",omitempty"`
 	// ConstraintOID is set if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
 	ConstraintOID     OID  `json:",omitempty"`
 	IsReplicaIdentity bool `json:",omitempty"`
@@ -160,11 +162,11 @@ type Index struct {
 
 // IndexColumn is a table column, or an Expression of Type if Column is zero.
 type IndexColumn struct {
-	Column     kv.ColumnID `json:",omitempty"`
-	Expression string      `json:",omitempty"`
-	Type       types.Type  `json:",omitzero"`
-	Descending bool        `json:",omitempty"`
-	NullsFirst bool        `json:",omitempty"`
+	Column     kvrow.ColumnID `json:",omitempty"`
+	Expression string         `json:",omitempty"`
+	Type       types.Type     `json:",omitzero"`
+	Descending bool           `json:",omitempty"`
+	NullsFirst bool           `json:",omitempty"`
 	// OperatorClass is empty for the default of the column's type.
 	OperatorClass string `json:",omitempty"`
 }
@@ -174,7 +176,7 @@ type Constraint struct {
 	OID  OID
 	Name string
 	// Columns are the constrained columns: pg_constraint.conkey.
-	Columns []kv.ColumnID
+	Columns []kvrow.ColumnID
 	// Inherited is as in Index.
 	Inherited OID `json:",omitempty"`
 	// NotValid means that rows older than the constraint may violate it.
@@ -209,7 +211,7 @@ func (a Action) ChangesChildren() bool { return a != NoAction && a != Restrict }
 type ForeignKey struct {
 	Constraint
 	Parent                        OID
-	ParentColumns                 []kv.ColumnID
+	ParentColumns                 []kvrow.ColumnID
 	OnUpdate, OnDelete            Action
 	MatchFull                     bool `json:",omitempty"`
 	Deferrable, InitiallyDeferred bool `json:",omitempty"`
@@ -218,13 +220,13 @@ type ForeignKey struct {
 }
 
 // SharedRegion holds the region columns of the two tables of a foreign key.
-type SharedRegion struct{ Column, ParentColumn kv.ColumnID }
+type SharedRegion struct{ Column, ParentColumn kvrow.ColumnID }
 
 // SharesRegion reports whether each child must be in its parent's region.
 func (k *ForeignKey) SharesRegion() bool { return k.SharedRegion != SharedRegion{} }
 
 // ListMatchedColumns returns the columns in which a child equals its parent: the declared ones, then SharedRegion.
-func (k *ForeignKey) ListMatchedColumns() (columns, parentColumns []kv.ColumnID) {
+func (k *ForeignKey) ListMatchedColumns() (columns, parentColumns []kvrow.ColumnID) {
 	if !k.SharesRegion() {
 		return k.Columns, k.ParentColumns
 	}
@@ -251,8 +253,8 @@ type Sequence struct {
 	// Restart. A random StateID keeps rolled-back sequences apart, and a new one restarts the sequence.
 	StateID, Restart int64
 	// OwnerTable and OwnerColumn are set by OWNED BY, serial and identity.
-	OwnerTable  OID         `json:",omitempty"`
-	OwnerColumn kv.ColumnID `json:",omitempty"`
+	OwnerTable  OID            `json:",omitempty"`
+	OwnerColumn kvrow.ColumnID `json:",omitempty"`
 }
 
 // Change is a schema change that has to visit the rows. While it is set, writers convert each row
@@ -262,7 +264,7 @@ type Change struct {
 	ID     int64
 	Target *Table
 	// Conversions are the expressions, over the table's row, of the Target columns whose values change.
-	Conversions map[kv.ColumnID]string `json:",omitempty"`
+	Conversions map[kvrow.ColumnID]string `json:",omitempty"`
 	// Every writer evaluates Conversions and the defaults of Fill with the role and the settings (see types.Env)
 	// of the statement that started the change, and as of StartTime in Unix microseconds.
 	User                        OID `json:",omitempty"`
@@ -272,9 +274,9 @@ type Change struct {
 	StartTime                   int64
 	// Fill lists the new, still hidden columns in which each write replaces NULL: by a value of the
 	// column's entry in Sequences, or else by its volatile Default, or else by a row identifier.
-	Fill []kv.ColumnID `json:",omitempty"`
+	Fill []kvrow.ColumnID `json:",omitempty"`
 	// Sequences are created together with Target, so they are not in the catalog yet.
-	Sequences map[kv.ColumnID]*Table `json:",omitempty"`
+	Sequences map[kvrow.ColumnID]*Table `json:",omitempty"`
 	// ForeignKeys are the new foreign keys that writers already enforce, without actions.
 	ForeignKeys []ForeignKey `json:",omitempty"`
 }
@@ -301,7 +303,7 @@ func (t *Table) FindColumn(name string) int {
 }
 
 // GetOrdinal returns the ordinal of the column id, or -1.
-func (t *Table) GetOrdinal(id kv.ColumnID) int {
+func (t *Table) GetOrdinal(id kvrow.ColumnID) int {
 	for i := min(int(id), len(t.Columns)) - 1; i >= 0; i-- {
 		if t.Columns[i].ID == id {
 			return i
@@ -311,7 +313,7 @@ func (t *Table) GetOrdinal(id kv.ColumnID) int {
 }
 
 // GetOrdinals returns the ordinals of the columns ids.
-func (t *Table) GetOrdinals(ids []kv.ColumnID) []int {
+func (t *Table) GetOrdinals(ids []kvrow.ColumnID) []int {
 	ordinals := make([]int, len(ids))
 	for i, id := range ids {
 		ordinals[i] = t.GetOrdinal(id)
@@ -320,7 +322,7 @@ func (t *Table) GetOrdinals(ids []kv.ColumnID) []int {
 }
 
 // GetColumn returns the column id, or nil.
-func (t *Table) GetColumn(id kv.ColumnID) *Column {
+func (t *Table) GetColumn(id kvrow.ColumnID) *Column {
 	if ordinal := t.GetOrdinal(id); ordinal >= 0 {
 		return &t.Columns[ordinal]
 	}
@@ -339,7 +341,7 @@ func (t *Table) FindIndex(name string) *Index {
 
 // FindUniqueIndex returns the position of the first total unique index on exactly columns, in any
 // order, or -1.
-func (t *Table) FindUniqueIndex(columns []kv.ColumnID) int {
+func (t *Table) FindUniqueIndex(columns []kvrow.ColumnID) int {
 	return slices.IndexFunc(t.Indexes, func(index Index) bool {
 		return index.Unique && index.Predicate == "" &&
 			slices.Equal(slices.Sorted(slices.Values(index.ListColumnIDs())), slices.Sorted(slices.Values(columns)))
@@ -383,8 +385,8 @@ func (t *Table) ListEnforcedForeignKeys() []ForeignKey {
 }
 
 // ListColumnIDs returns the Column of each of the index's Columns: zero for an expression.
-func (x *Index) ListColumnIDs() []kv.ColumnID {
-	ids := make([]kv.ColumnID, len(x.Columns))
+func (x *Index) ListColumnIDs() []kvrow.ColumnID {
+	ids := make([]kvrow.ColumnID, len(x.Columns))
 	for i := range x.Columns {
 		ids[i] = x.Columns[i].Column
 	}

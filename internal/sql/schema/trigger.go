@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // TriggerMode is pg_trigger.tgenabled: the values of session_replication_role under which a trigger fires.
@@ -28,7 +28,7 @@ type Trigger struct {
 	IsBefore, IsRowLevel bool `json:",omitempty"`
 	Mode                 TriggerMode
 	// Columns are those of UPDATE OF.
-	Columns []kv.ColumnID `json:",omitempty"`
+	Columns []kvrow.ColumnID `json:",omitempty"`
 	// Condition is the WHEN clause, over the rows OldRowName and NewRowName.
 	Condition string `json:",omitempty"`
 	// Function is zero for the built-in function BuiltinFunction.

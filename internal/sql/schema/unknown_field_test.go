@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/testutil"
 )
 
@@ -16,7 +16,7 @@ func TestDescriptorWithAnUnknownFieldIsRefused(t *testing.T) {
 		`{"Table": {"Columns": [{"Type": {"Newer": 1}}]}}`,
 		`{"Enum": {"Newer": 1}}`,
 	} {
-		_, err := decodeDocument(kv.NewRow(nil).AppendInt(formatColumn, descriptorFormat).AppendBytes(documentColumn, []byte(text)))
+		_, err := decodeDocument(kvrow.NewRow(nil).AppendInt(formatColumn, descriptorFormat).AppendBytes(documentColumn, []byte(text)))
 		testutil.ExpectError(t, err, `unknown field "Newer"`)
 		testutil.ExpectError(t, new(Catalog).UnmarshalJSON([]byte("["+text+"]")), `unknown field "Newer"`)
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // A schema change conflicts with a transaction if it writes one of the rows of UsedObjects.ListKeys. A
@@ -122,7 +124,7 @@ func (c *Catalog) listWithPrerequisites(oids []OID) []OID {
 // getSearchKey returns the row that changes when a search path entry may resolve a name that it did not before.
 // It is keyed by the name of the namespace, because a search path may name one that does not exist yet.
 func getSearchKey(namespace qualifiedName) []byte {
-	key := kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, searchIndex)
+	key := kvkey.AppendIndexPrefix(nil, kvkey.LeasedGlobal, kvkey.SchemaKeyspace, searchIndex)
 	key = binary.BigEndian.AppendUint64(key, uint64(namespace.parent))
 	return append(append(key, namespace.name...), 0)
 }
@@ -159,7 +161,7 @@ func (e *Editor) saveCatalogUseRows(txn kv.Txn, changed []OID) error {
 		isChanged[max(e.findDatabaseOf(oid), e.base.findDatabaseOf(oid))] = true
 	}
 	for database := range isChanged {
-		if err := txn.Put(getCatalogUseKey(database), e.newVersionRow(), kv.AllColumns); err != nil {
+		if err := txn.Put(getCatalogUseKey(database), e.newVersionRow(), kvrow.AllColumns); err != nil {
 			return err
 		}
 	}
@@ -176,7 +178,7 @@ func (e *Editor) saveInitialUseRow(txn kv.Txn, changed []OID) error {
 	if !e.hasReservedOIDs && !slices.ContainsFunc(e.listAffected(changed), isRelevant) {
 		return nil
 	}
-	return txn.Put(getInitialUseKey(), e.newVersionRow(), kv.AllColumns)
+	return txn.Put(getInitialUseKey(), e.newVersionRow(), kvrow.AllColumns)
 }
 
 // saveDatabaseUseRow writes the row of getDatabaseUseKey if oid, which the changes of changed affect, is a database.
@@ -195,7 +197,7 @@ func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 		}
 	}
 	// A dropped database keeps the row: it may not exist yet, so a deletion might change nothing.
-	return txn.Put(getDatabaseUseKey(oid), e.newVersionRow(), kv.AllColumns)
+	return txn.Put(getDatabaseUseKey(oid), e.newVersionRow(), kvrow.AllColumns)
 }
 
 // listAffected returns the descriptors whose users conflict with the changes of the descriptors changed.
@@ -247,7 +249,7 @@ func (e *Editor) saveSearchRow(txn kv.Txn, namespace qualifiedName) error {
 	if e.names[namespace] == nil {
 		return txn.Delete(getSearchKey(namespace))
 	}
-	return txn.Put(getSearchKey(namespace), e.newVersionRow(), kv.AllColumns)
+	return txn.Put(getSearchKey(namespace), e.newVersionRow(), kvrow.AllColumns)
 }
 
 // listShadowingNamespaces returns the namespaces in which one of changed has a new name that another

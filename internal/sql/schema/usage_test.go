@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/testutil"
 )
@@ -27,7 +28,7 @@ func TestFirstSchemaChangeConflictsOnlyIfItAffectsInitialObjects(t *testing.T) {
 		User: schema.RootRoleOID, SearchPath: []string{"$user", "public"}})
 	keys := used.ListKeys(schema.NewInitialCatalog())
 	for i, edits := range [][]func(*schema.Editor){{createRole}, {alterRoot}, {createNamespace}, {createRole, alterRoot}} {
-		session, rows := kvtest.NewStore().NewSession(), make([]kv.Row, len(keys))
+		session, rows := kvtest.NewStore().NewSession(), make([]kvrow.Row, len(keys))
 		for _, edit := range edits {
 			testutil.RequireNoError(t, kv.RunTransaction(t.Context(), session, kv.TxnOptions{}, func(txn kv.Txn) error {
 				catalog, err := new(schema.Cache).LockCatalog(t.Context(), txn)
@@ -38,9 +39,9 @@ func TestFirstSchemaChangeConflictsOnlyIfItAffectsInitialObjects(t *testing.T) {
 			}))
 		}
 		testutil.RequireNoError(t, kv.RunTransaction(t.Context(), session, kv.TxnOptions{}, func(txn kv.Txn) error {
-			return txn.Get(t.Context(), keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
+			return txn.Get(t.Context(), keys, kv.ReadOptions{Columns: kvrow.AllColumns}, rows)
 		}))
-		if conflicts := slices.ContainsFunc(rows, func(row kv.Row) bool { return row != nil }); conflicts != (i > 0) {
+		if conflicts := slices.ContainsFunc(rows, func(row kvrow.Row) bool { return row != nil }); conflicts != (i > 0) {
 			t.Errorf("case %d: conflicts is %v, expected the opposite", i, conflicts)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
@@ -31,7 +31,7 @@ type expiryClock struct {
 	// acceptedBase accounts for every step since observedSince.
 	observedSince time.Time
 	// hasAnswered is true for the peers whose expiryTime was adopted, and false for those with a call in progress.
-	hasAnswered map[kv.NodeID]bool
+	hasAnswered map[clusterid.NodeID]bool
 }
 
 func newExpiryClock() *expiryClock {
@@ -39,7 +39,7 @@ func newExpiryClock() *expiryClock {
 	base := hlc.Timestamp(now.UnixNano())
 	return &expiryClock{
 		origin: now, acceptedBase: base, pendingBase: base, pendingSince: now,
-		observedSince: now, hasAnswered: map[kv.NodeID]bool{},
+		observedSince: now, hasAnswered: map[clusterid.NodeID]bool{},
 	}
 }
 
@@ -89,7 +89,7 @@ func (m *Manager) isGrantExpired(g grant, timestamp hlc.Timestamp) bool {
 
 // tryAccountForSteps reports whether expiryClock accounts for every step during a valid lease of a session on node.
 // Otherwise it requests the expiryTime of node: a step before the start of this node looks like a long outage.
-func (m *Manager) tryAccountForSteps(node kv.NodeID) bool {
+func (m *Manager) tryAccountForSteps(node clusterid.NodeID) bool {
 	c := m.expiryClock
 	c.mutex.Lock()
 	isAccounted := time.Since(c.observedSince) >= leaseDuration || c.hasAnswered[node]
@@ -110,7 +110,7 @@ func (m *Manager) requestPeerExpiryTimes() {
 }
 
 // requestExpiryTime adopts the expiryTime of peer in the background, unless that is done or in progress.
-func (m *Manager) requestExpiryTime(peer kv.NodeID) {
+func (m *Manager) requestExpiryTime(peer clusterid.NodeID) {
 	c := m.expiryClock
 	c.mutex.Lock()
 	hasAnswered, isRequested := c.hasAnswered[peer]

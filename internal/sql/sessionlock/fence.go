@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -29,7 +30,9 @@ func decodeFenceKey(key []byte) (lock Lock, isFence bool) {
 	return NewTableLock(schema.OID(binary.BigEndian.Uint64(suffix)), Mode(suffix[len(suffix)-1])), true
 }
 
-func encodeFenceRow(held lease) kv.Row { return kv.NewRow(nil).AppendInt(tokenColumn, held.token) }
+func encodeFenceRow(held lease) kvrow.Row {
+	return kvrow.NewRow(nil).AppendInt(tokenColumn, held.token)
+}
 
 // recordFenceRow stores row in h.fenceRows, and reports whether that had another row for lock.
 func (h *Holder) recordFenceRow(lock Lock, row string) (isChanged bool) {
@@ -53,7 +56,7 @@ func writeFences(txn kv.Txn, held lease) error {
 	}
 	row := encodeFenceRow(held)
 	for _, lock := range locks {
-		if err := txn.Put(getFenceKey(lock), row, kv.AllColumns); err != nil {
+		if err := txn.Put(getFenceKey(lock), row, kvrow.AllColumns); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -32,8 +34,8 @@ const (
 )
 
 const (
-	grantsColumn kv.ColumnID = 1
-	tokenColumn  kv.ColumnID = 2
+	grantsColumn kvrow.ColumnID = 1
+	tokenColumn  kvrow.ColumnID = 2
 	// fencingFlag is added to the stored mode of a grant that has isFencing set.
 	fencingFlag Mode = 0x40
 )
@@ -41,7 +43,7 @@ const (
 var errUnconfirmedGrant = pgerror.New(pgerror.RegionUnavailable, "the global log did not confirm the lock in time")
 
 // grantReadOptions take no row lock, which each waiter would keep for a round trip ahead of the holder's release.
-var grantReadOptions = kv.ReadOptions{Columns: kv.AllColumns, SkipsOptionalLocks: true}
+var grantReadOptions = kv.ReadOptions{Columns: kvrow.AllColumns, SkipsOptionalLocks: true}
 
 type grant struct {
 	owner  owner
@@ -71,7 +73,7 @@ func (l *grantList) Code(c *codec.Codec) {
 }
 
 // decodeGrants returns the grants of row, which may be nil, that have not expired at the snapshot of txn.
-func (m *Manager) decodeGrants(row kv.Row, txn kv.Txn) (grants grantList, err error) {
+func (m *Manager) decodeGrants(row kvrow.Row, txn kv.Txn) (grants grantList, err error) {
 	fields := row.Fields()
 	if fields.Next() {
 		err = codec.Decode(fields.Bytes, &grants)
@@ -81,11 +83,11 @@ func (m *Manager) decodeGrants(row kv.Row, txn kv.Txn) (grants grantList, err er
 
 // getKeyPrefix puts table locks under the read lease, because every statement depends on them.
 func getKeyPrefix(space Space) []byte {
-	partition := kv.UnleasedGlobal
+	partition := kvkey.UnleasedGlobal
 	if space == TableSpace || space == fenceSpace {
-		partition = kv.LeasedGlobal
+		partition = kvkey.LeasedGlobal
 	}
-	return append(kv.AppendIndexPrefix(nil, partition, kv.SchemaKeyspace, schema.AdvisoryLockIndex), byte(space))
+	return append(kvkey.AppendIndexPrefix(nil, partition, kvkey.SchemaKeyspace, schema.AdvisoryLockIndex), byte(space))
 }
 
 // grantStore is one session's access to the rows that record grants.
@@ -106,7 +108,7 @@ func (s *grantStore) getLockPrefix(id ID) []byte {
 // decodeKey returns the ID.Key within a key that begins with a result of getLockPrefix.
 func decodeKey(key []byte) int64 {
 	const spaceAndDatabaseLength = 1 + 4
-	return int64(binary.BigEndian.Uint64(key[kv.IndexPrefixLength+spaceAndDatabaseLength:]))
+	return int64(binary.BigEndian.Uint64(key[kvkey.IndexPrefixLength+spaceAndDatabaseLength:]))
 }
 
 // getKey returns the key of the session's grant of lock. No two holders share a row. Grants of a table lock
@@ -133,7 +135,7 @@ func (s *grantStore) getClaimKey(lock Lock) []byte {
 func (s *grantStore) readGrants(ctx context.Context, txn kv.Txn,
 	lock Lock) (grants grantList, expiredKeys [][]byte, err error) {
 	prefix := s.getLockPrefix(lock.ID)
-	scans := []kv.Scan{{Span: kv.PrefixSpan(prefix)}}
+	scans := []kv.Scan{{Span: kvkey.PrefixSpan(prefix)}}
 	if !lock.conflictsWith(lock) {
 		scans = append(scans, scans[0])
 		scans[0].Span.End, scans[1].Span.Start = append(prefix, byte(lock.Mode)), append(prefix, byte(lock.Mode+1))
@@ -150,8 +152,8 @@ func (s *grantStore) readGrants(ctx context.Context, txn kv.Txn,
 }
 
 // readLeaseRow returns the row at the key of held, and whether it is that grant.
-func (s *grantStore) readLeaseRow(ctx context.Context, txn kv.Txn, held lease) (row kv.Row, isOwn bool, err error) {
-	var rows [1]kv.Row
+func (s *grantStore) readLeaseRow(ctx context.Context, txn kv.Txn, held lease) (row kvrow.Row, isOwn bool, err error) {
+	var rows [1]kvrow.Row
 	err = txn.Get(ctx, [][]byte{s.getKey(held.lock)}, grantReadOptions, rows[:])
 	token, hasToken := rows[0].GetInt(tokenColumn)
 	return rows[0], hasToken && token == held.token, err
@@ -160,8 +162,8 @@ func (s *grantStore) readLeaseRow(ctx context.Context, txn kv.Txn, held lease) (
 // writeGrant stores the grant of held with a new expiry.
 func (s *grantStore) writeGrant(txn kv.Txn, held lease, isFencing bool) error {
 	grants := grantList{{s.owner, held.lock.Mode, txn.ReadTimestamp().Add(leaseDuration), isFencing}}
-	row := kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants)).AppendInt(tokenColumn, held.token)
-	return txn.Put(s.getKey(held.lock), row, kv.AllColumns)
+	row := kvrow.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants)).AppendInt(tokenColumn, held.token)
+	return txn.Put(s.getKey(held.lock), row, kvrow.AllColumns)
 }
 
 // tryGrants grants locks in one commit, up to the first for which listBlockers finds any among the other

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -19,12 +20,12 @@ import (
 type Config struct {
 	Store  kv.Store
 	Logger *slog.Logger
-	NodeID kv.NodeID
+	NodeID clusterid.NodeID
 	// Transport is nil if there are no other nodes.
 	Transport *transport.Transport
 	// ListPeers returns the other nodes of the cluster, and FindNode the node that runs a session.
-	ListPeers func() []kv.NodeID
-	FindNode  func(pid int32) kv.NodeID
+	ListPeers func() []clusterid.NodeID
+	FindNode  func(pid int32) clusterid.NodeID
 }
 
 // Manager holds the lock state of one node. It is safe for concurrent use.
@@ -90,18 +91,18 @@ func (m *Manager) findHolder(pid int32) *Holder {
 	return m.holders[pid]
 }
 
-func (m *Manager) listNodes() []kv.NodeID {
+func (m *Manager) listNodes() []clusterid.NodeID {
 	if m.config.Transport == nil {
-		return []kv.NodeID{m.config.NodeID}
+		return []clusterid.NodeID{m.config.NodeID}
 	}
 	return append(m.config.ListPeers(), m.config.NodeID)
 }
 
-func (m *Manager) isLocal(node kv.NodeID) bool {
+func (m *Manager) isLocal(node clusterid.NodeID) bool {
 	return m.config.Transport == nil || node == m.config.NodeID
 }
 
-func (m *Manager) callNode(ctx context.Context, node kv.NodeID, method transport.Method,
+func (m *Manager) callNode(ctx context.Context, node clusterid.NodeID, method transport.Method,
 	request, response codec.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, transport.MaxFailureDetectionTime)
 	defer cancel()

@@ -11,9 +11,12 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/transport"
 )
@@ -53,9 +56,9 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		txn.BeginStatement(options)
 		loaded.byRelation, loaded.fenceRows = map[int64]grantList{}, map[Lock]string{}
-		end := kv.PrefixSpan(getKeyPrefix(fenceSpace)).End
-		scans := []kv.Scan{{Span: kv.Span{Start: getKeyPrefix(TableSpace), End: end}}}
-		readOptions := kv.ReadOptions{Columns: kv.AllColumns}
+		end := kvkey.PrefixSpan(getKeyPrefix(fenceSpace)).End
+		scans := []kv.Scan{{Span: kvkey.Span{Start: getKeyPrefix(TableSpace), End: end}}}
+		readOptions := kv.ReadOptions{Columns: kvrow.AllColumns}
 		defer func() { loaded.timestamp = txn.ReadTimestamp() }()
 		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) error {
 			if lock, isFence := decodeFenceKey(pair.Key); isFence {
@@ -211,7 +214,7 @@ func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Optio
 // userPoll is the progress of waitForTableUsers.
 type userPoll struct {
 	// nodes may still have users. A node that has reported none gets no new ones.
-	nodes         []kv.NodeID
+	nodes         []clusterid.NodeID
 	hasMissedNode bool
 }
 
@@ -228,7 +231,7 @@ func (h *Holder) pollTableUsers(ctx context.Context, lock Lock, poll *userPoll) 
 		}
 	}
 	calls.Wait()
-	var remaining []kv.NodeID
+	var remaining []clusterid.NodeID
 	for i, node := range poll.nodes {
 		others := slices.DeleteFunc(replies[i], h.store.owner.matches)
 		if failures[i] != nil {

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/table"
 )
 
@@ -57,7 +58,7 @@ func (s *Schema) describeConflict(err error) error {
 	if !index.IsPrimary() {
 		object = fmt.Sprintf(`index "%s" of %s`, index.Name, object)
 	}
-	key := index.FormatKeyValues(&s.txn.execution.Env, conflict.Span.Start[kv.IndexPrefixLength:])
+	key := index.FormatKeyValues(&s.txn.execution.Env, conflict.Span.Start[kvkey.IndexPrefixLength:])
 	switch {
 	case conflict.Span.IsPoint():
 		described.Detail = fmt.Sprintf("The conflict is on key (%s) in %s.", key, object)

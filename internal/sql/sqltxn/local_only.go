@@ -4,7 +4,8 @@ import (
 	"fmt"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/table"
 )
 
@@ -12,9 +13,9 @@ import (
 type localOnlyChecker struct{ *Transaction }
 
 func (t localOnlyChecker) CheckKey(key []byte, isWrite bool) error {
-	partition := kv.GetPartition(key)
+	partition := kvkey.GetPartition(key)
 	isStale := t.IsStatementStale()
-	hasUsableReplica := partition.Home == kv.GlobalHome || isStale && partition.Class > 0
+	hasUsableReplica := partition.Home == clusterid.GlobalHome || isStale && partition.Class > 0
 	if partition.Home == t.execution.LocalRegion || hasUsableReplica && !isWrite {
 		return nil
 	}
@@ -26,7 +27,7 @@ func (t localOnlyChecker) CheckKey(key []byte, isWrite bool) error {
 	if isWrite {
 		access = "locks"
 	}
-	if partition.Home != kv.GlobalHome {
+	if partition.Home != clusterid.GlobalHome {
 		location = fmt.Sprintf(`region "%s"`, t.execution.Regions[partition.Home-1])
 	}
 	err := pgerror.New(pgerror.CrossRegionAccess,

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -37,6 +37,6 @@ func (s *Schema) isKeyOfTable(key []byte, catalog *schema.Catalog, oid schema.OI
 		return false
 	}
 	return slices.ContainsFunc(table.NewLayout(relation, s.txn.execution.Regions).Indexes, func(index *table.Index) bool {
-		return slices.ContainsFunc(index.ListSpans(), func(span kv.Span) bool { return span.Contains(key) })
+		return slices.ContainsFunc(index.ListSpans(), func(span kvkey.Span) bool { return span.Contains(key) })
 	})
 }

@@ -4,9 +4,10 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
 func PutPosition(txn kv.Txn, subscription schema.OID, position int64) error {
-	return txn.Put(getProgressKey(subscription), progress{position: pglogrepl.LSN(position)}.encode(), kv.AllColumns)
+	return txn.Put(getProgressKey(subscription), progress{position: pglogrepl.LSN(position)}.encode(), kvrow.AllColumns)
 }

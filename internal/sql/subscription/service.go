@@ -29,6 +29,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -192,19 +194,19 @@ type progress struct {
 }
 
 const (
-	progressIndex              = 2
-	positionColumn kv.ColumnID = 1
-	copyIDsColumn  kv.ColumnID = 2
+	progressIndex                 = 2
+	positionColumn kvrow.ColumnID = 1
+	copyIDsColumn  kvrow.ColumnID = 2
 )
 
 func getProgressKey(subscription schema.OID) []byte {
-	prefix := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.FeedKeyspace, progressIndex)
+	prefix := kvkey.AppendIndexPrefix(nil, kvkey.UnleasedGlobal, kvkey.FeedKeyspace, progressIndex)
 	return binary.BigEndian.AppendUint32(append(prefix, 0), subscription)
 }
 
 func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock kv.LockPolicy) (p progress, err error) {
-	var rows [1]kv.Row
-	err = txn.Get(ctx, [][]byte{getProgressKey(subscription)}, kv.ReadOptions{Columns: kv.AllColumns, Lock: lock}, rows[:])
+	var rows [1]kvrow.Row
+	err = txn.Get(ctx, [][]byte{getProgressKey(subscription)}, kv.ReadOptions{Columns: kvrow.AllColumns, Lock: lock}, rows[:])
 	if err != nil || rows[0] == nil {
 		return p, err
 	}
@@ -218,12 +220,12 @@ func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock
 	return p, nil
 }
 
-func (p progress) encode() kv.Row {
+func (p progress) encode() kvrow.Row {
 	var copyIDs []byte
 	for _, id := range p.copyIDs {
 		copyIDs = binary.BigEndian.AppendUint64(copyIDs, uint64(id))
 	}
-	return kv.NewRow(nil).AppendInt(positionColumn, int64(p.position)).AppendBytes(copyIDsColumn, copyIDs)
+	return kvrow.NewRow(nil).AppendInt(positionColumn, int64(p.position)).AppendBytes(copyIDsColumn, copyIDs)
 }
 
 func (p progress) needsCopy(table schema.SubscribedTable) bool {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/subscription"
@@ -42,7 +43,7 @@ func runWithFixture(t *testing.T, options servertest.Options, test func(*fixture
 	})
 }
 
-func (f *fixture) connectToSubscriber(node kv.NodeID) *pgx.Conn {
+func (f *fixture) connectToSubscriber(node clusterid.NodeID) *pgx.Conn {
 	config := f.cluster.Connect(node).Config()
 	config.Database = "subscriber"
 	connection, err := pgx.ConnectConfig(f.Context(), config)
@@ -145,7 +146,7 @@ func TestEachChangeIsAppliedOnceWhileNodesFail(t *testing.T) {
 		for range 3 {
 			time.Sleep(time.Second + rand.N(time.Second))
 			f.checkRows("(SELECT (SELECT sum(balance) FROM accounts) = sum(amount) FROM transfers)", "(t)")
-			coordinator := servertest.QueryValue[kv.NodeID](f, f.subscriber, "SELECT node_id FROM regionsql.jobs WHERE kind = 'subscription'")
+			coordinator := servertest.QueryValue[clusterid.NodeID](f, f.subscriber, "SELECT node_id FROM regionsql.jobs WHERE kind = 'subscription'")
 			f.cluster.Kill(coordinator)
 			time.Sleep(3 * time.Second)
 			f.cluster.Restart(coordinator)

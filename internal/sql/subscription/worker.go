@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -133,7 +134,7 @@ func (w *worker) commit(ctx context.Context, next progress) error {
 		} else if err := cmp.Or(err, w.checkSubscription(catalog), w.execution.CheckLease(ctx, txn)); err != nil {
 			return err
 		}
-		return txn.Put(getProgressKey(oid), next.encode(), kv.AllColumns)
+		return txn.Put(getProgressKey(oid), next.encode(), kvrow.AllColumns)
 	})
 	if err == nil {
 		err = w.runStatement("COMMIT")

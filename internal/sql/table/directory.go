@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -35,7 +35,7 @@ func (d IndexDirectory) addIndexes(layout *Layout) {
 
 // FindIndex returns the index that key belongs to, or nil.
 func (d IndexDirectory) FindIndex(key []byte) *Index {
-	return d[string(key[:min(len(key), kv.IndexPrefixLength)])]
+	return d[string(key[:min(len(key), kvkey.IndexPrefixLength)])]
 }
 
 // FormatKeyValues prints encoded, which is the part of a key of x after the index prefix. Bytes that

@@ -3,14 +3,16 @@ package table
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
 // field is a column in the value of an entry.
 type field struct {
-	id      kv.ColumnID
+	id      kvrow.ColumnID
 	ordinal int
 	typ     types.Type
 	// missing is the value of an absent field. If it is not NULL, then NULL is stored as a marker
@@ -45,7 +47,7 @@ func (f *field) hasIntegerNullMarker() bool {
 	return f.missing.Kind() == types.StringKind || f.missing.Kind() == types.PaddedStringKind
 }
 
-func (f *field) isNullMarker(reader *kv.FieldReader) bool {
+func (f *field) isNullMarker(reader *kvrow.FieldReader) bool {
 	if f.hasIntegerNullMarker() {
 		return !reader.IsBytes
 	}
@@ -66,7 +68,7 @@ func (x *Index) IsUniqueKey(row []types.Value) bool {
 }
 
 // AppendKey appends the key of row in home. It reads only the ordinals of KeyColumns.
-func (x *Index) AppendKey(buffer []byte, home kv.RegionID, row []types.Value) []byte {
+func (x *Index) AppendKey(buffer []byte, home clusterid.RegionID, row []types.Value) []byte {
 	columns := x.KeyColumns
 	if x.PointColumnCount < len(columns) && x.IsUniqueKey(row) {
 		columns = columns[:x.PointColumnCount]
@@ -79,8 +81,8 @@ func (x *Index) AppendKey(buffer []byte, home kv.RegionID, row []types.Value) []
 }
 
 // EncodeValue builds the value of row's entry in buffer's capacity.
-func (x *Index) EncodeValue(buffer []byte, row []types.Value) kv.Row {
-	encoded := kv.NewRow(buffer)
+func (x *Index) EncodeValue(buffer []byte, row []types.Value) kvrow.Row {
+	encoded := kvrow.NewRow(buffer)
 	for i := range x.fields {
 		encoded = x.fields[i].appendValue(encoded, row[x.fields[i].ordinal])
 	}
@@ -88,12 +90,12 @@ func (x *Index) EncodeValue(buffer []byte, row []types.Value) kv.Row {
 }
 
 // EncodeColumn builds, in buffer's capacity, the part of an entry's value that holds the column at ordinal.
-func (x *Index) EncodeColumn(buffer []byte, ordinal int, value types.Value) kv.Row {
+func (x *Index) EncodeColumn(buffer []byte, ordinal int, value types.Value) kvrow.Row {
 	index := slices.IndexFunc(x.fields, func(f field) bool { return f.ordinal == ordinal })
-	return x.fields[index].appendValue(kv.NewRow(buffer), value)
+	return x.fields[index].appendValue(kvrow.NewRow(buffer), value)
 }
 
-func (f *field) appendValue(encoded kv.Row, value types.Value) kv.Row {
+func (f *field) appendValue(encoded kvrow.Row, value types.Value) kvrow.Row {
 	switch {
 	case !value.IsNull():
 		encoded = types.AppendField(encoded, f.id, f.typ, value)
@@ -109,7 +111,7 @@ func (f *field) appendValue(encoded kv.Row, value types.Value) kv.Row {
 // Decoder extracts fixed columns from the entries of one index. It is immutable.
 type Decoder struct {
 	// Columns is the kv.ReadOptions.Columns of the reads that it decodes.
-	Columns kv.ColumnSet
+	Columns kvrow.ColumnSet
 
 	regionOrdinal int
 	regions       []string
@@ -156,11 +158,11 @@ func (x *Index) NewFullDecoder() *Decoder {
 }
 
 // Decode sets the decoder's ordinals of row and leaves the others. The values may alias key and value.
-func (d *Decoder) Decode(key []byte, value kv.Row, row []types.Value) (err error) {
+func (d *Decoder) Decode(key []byte, value kvrow.Row, row []types.Value) (err error) {
 	if d.regionOrdinal >= 0 {
-		row[d.regionOrdinal] = types.NewString(d.regions[kv.GetPartition(key).Home-1])
+		row[d.regionOrdinal] = types.NewString(d.regions[kvkey.GetPartition(key).Home-1])
 	}
-	key = key[kv.IndexPrefixLength:]
+	key = key[kvkey.IndexPrefixLength:]
 	for i := range d.keyColumns {
 		if column := &d.keyColumns[i]; column.Ordinal < 0 {
 			key, err = types.SkipKey(key)

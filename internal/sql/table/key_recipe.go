@@ -5,7 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/types"
 )
 
@@ -31,7 +34,7 @@ var errRecipeMismatch = errors.New("the key recipe does not match the index entr
 // NewKeyRecipe returns the kv.IndexJoin.KeyRecipe of the secondary index x, or nil if its table has none.
 func (x *Index) NewKeyRecipe() []byte {
 	primary := x.Layout.Primary()
-	recipe := primary.AppendPrefix(nil, kv.GlobalHome)[homeLength:]
+	recipe := primary.AppendPrefix(nil, clusterid.GlobalHome)[homeLength:]
 	for _, column := range primary.KeyColumns {
 		var flags byte
 		if column.Order.Descending {
@@ -55,7 +58,7 @@ func (x *Index) NewKeyRecipe() []byte {
 
 // DeriveKey is the kv.KeyDeriver for the results of NewKeyRecipe.
 func DeriveKey(buffer, recipe []byte, entry kv.Pair) ([]byte, error) {
-	const prefixLength = kv.IndexPrefixLength - homeLength
+	const prefixLength = kvkey.IndexPrefixLength - homeLength
 	if len(recipe) < prefixLength {
 		return nil, errRecipeMismatch
 	}
@@ -68,7 +71,7 @@ func DeriveKey(buffer, recipe []byte, entry kv.Pair) ([]byte, error) {
 		var value types.Value
 		var err error
 		if flags&recipeInValue != 0 {
-			value, err = decodeValueColumn(entry.Row, kv.ColumnID(source), columnType)
+			value, err = decodeValueColumn(entry.Row, kvrow.ColumnID(source), columnType)
 		} else {
 			value, err = decodeKeyColumn(entry.Key, int(source), columnType)
 		}
@@ -80,7 +83,7 @@ func DeriveKey(buffer, recipe []byte, entry kv.Pair) ([]byte, error) {
 	return buffer, nil
 }
 
-func decodeValueColumn(row kv.Row, id kv.ColumnID, columnType types.Type) (types.Value, error) {
+func decodeValueColumn(row kvrow.Row, id kvrow.ColumnID, columnType types.Type) (types.Value, error) {
 	reader := row.Fields()
 	if !reader.SeekColumn(id) {
 		return types.Null, errRecipeMismatch
@@ -89,7 +92,7 @@ func decodeValueColumn(row kv.Row, id kv.ColumnID, columnType types.Type) (types
 }
 
 func decodeKeyColumn(key []byte, position int, columnType types.Type) (value types.Value, err error) {
-	key = key[kv.IndexPrefixLength:]
+	key = key[kvkey.IndexPrefixLength:]
 	for range position {
 		key, err = types.SkipKey(key)
 		if err != nil {

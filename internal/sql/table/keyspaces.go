@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -54,11 +54,11 @@ func listKeyColumns(index *Index) []sharedColumn {
 
 // AlignKey shortens routingKey to whole shared columns. It returns nil for an unused keyspace.
 func (k *Keyspaces) AlignKey(routingKey []byte) []byte {
-	columns, exists := k.columns[binary.BigEndian.Uint32(routingKey[kv.KeyspacePrefixLength-4:])]
+	columns, exists := k.columns[binary.BigEndian.Uint32(routingKey[kvkey.KeyspacePrefixLength-4:])]
 	if !exists {
 		return nil
 	}
-	remainder := routingKey[kv.KeyspacePrefixLength:]
+	remainder := routingKey[kvkey.KeyspacePrefixLength:]
 	for range columns {
 		rest, err := types.SkipKey(remainder)
 		if err != nil { // The key is the bound of a scan, and ends before this column does.

@@ -20,7 +20,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -33,7 +35,7 @@ type Layout struct {
 	// RegionOrdinal is the ordinal of the region column, or -1.
 	RegionOrdinal int
 	// Homes lists every home that can hold rows, in increasing order.
-	Homes []kv.RegionID
+	Homes []clusterid.RegionID
 	// Width is the length of a row that is followed by the values of all index expressions and tokens.
 	Width   int
 	regions []string
@@ -62,19 +64,19 @@ type Index struct {
 	// home is unknown. If it is false they identify at most one row in each home.
 	SpansHomes bool
 	// ColumnSet holds the table columns in the key or the value.
-	ColumnSet kv.ColumnSet
+	ColumnSet kvrow.ColumnSet
 	fields    []field
 }
 
 // NewLayout returns the layout of table for regions, a result of schema.Catalog.GetRegions.
 func NewLayout(table *schema.Table, regions []string) *Layout {
 	l := &Layout{Table: table, RegionOrdinal: -1, Width: len(table.Columns), regions: regions,
-		Homes: []kv.RegionID{table.Locality.Partition.Home}}
+		Homes: []clusterid.RegionID{table.Locality.Partition.Home}}
 	if table.Locality.Kind == schema.RegionalByRow {
 		l.RegionOrdinal, l.Homes = table.GetOrdinal(table.Locality.RegionColumn), nil
 		for i, name := range regions {
 			if name != "" {
-				l.Homes = append(l.Homes, kv.RegionID(i+1))
+				l.Homes = append(l.Homes, clusterid.RegionID(i+1))
 			}
 		}
 	}
@@ -150,15 +152,15 @@ func (l *Layout) ListPrimaryKeyOrdinals() []int {
 }
 
 // FindHome returns the home that a value of the region column names.
-func (l *Layout) FindHome(region string) (home kv.RegionID, ok bool) {
+func (l *Layout) FindHome(region string) (home clusterid.RegionID, ok bool) {
 	return schema.FindRegion(l.regions, region)
 }
 
-// GetRegionName returns the name of a home other than kv.GlobalHome.
-func (l *Layout) GetRegionName(home kv.RegionID) string { return l.regions[home-1] }
+// GetRegionName returns the name of a home other than clusterid.GlobalHome.
+func (l *Layout) GetRegionName(home clusterid.RegionID) string { return l.regions[home-1] }
 
 // GetHome returns the home of row, or 22023 if its region column names no region.
-func (l *Layout) GetHome(row []types.Value) (kv.RegionID, error) {
+func (l *Layout) GetHome(row []types.Value) (clusterid.RegionID, error) {
 	if l.RegionOrdinal < 0 {
 		return l.Homes[0], nil
 	}
@@ -182,17 +184,17 @@ func NewReadOnlyRegionError(region string) error {
 }
 
 // ListPartitions returns the partitions of Homes.
-func (l *Layout) ListPartitions() []kv.Partition {
-	partitions := make([]kv.Partition, len(l.Homes))
+func (l *Layout) ListPartitions() []kvkey.Partition {
+	partitions := make([]kvkey.Partition, len(l.Homes))
 	for i, home := range l.Homes {
-		partitions[i] = kv.Partition{Home: home, Class: l.Table.Locality.Partition.Class}
+		partitions[i] = kvkey.Partition{Home: home, Class: l.Table.Locality.Partition.Class}
 	}
 	return partitions
 }
 
 // IsRemote reports whether the rows of home have no replica in region.
-func (l *Layout) IsRemote(home, region kv.RegionID) bool {
-	return home != kv.GlobalHome && home != region && l.Table.Locality.Partition.Class == 0
+func (l *Layout) IsRemote(home, region clusterid.RegionID) bool {
+	return home != clusterid.GlobalHome && home != region && l.Table.Locality.Partition.Class == 0
 }
 
 // IsPrimary reports whether x stores the table's rows.
@@ -206,19 +208,19 @@ func (x *Index) HasColumn(ordinal int) bool {
 }
 
 // AppendPrefix appends what the keys of x in home start with.
-func (x *Index) AppendPrefix(buffer []byte, home kv.RegionID) []byte {
-	return kv.AppendIndexPrefix(buffer, kv.Partition{Home: home, Class: x.Layout.Table.Locality.Partition.Class},
+func (x *Index) AppendPrefix(buffer []byte, home clusterid.RegionID) []byte {
+	return kvkey.AppendIndexPrefix(buffer, kvkey.Partition{Home: home, Class: x.Layout.Table.Locality.Partition.Class},
 		x.Keyspace, x.StorageID)
 }
 
 // GetHomeSpan returns the span of the entries of x in home.
-func (x *Index) GetHomeSpan(home kv.RegionID) kv.Span {
-	return kv.PrefixSpan(x.AppendPrefix(nil, home))
+func (x *Index) GetHomeSpan(home clusterid.RegionID) kvkey.Span {
+	return kvkey.PrefixSpan(x.AppendPrefix(nil, home))
 }
 
 // ListSpans returns one span of all entries for each of Layout.Homes.
-func (x *Index) ListSpans() []kv.Span {
-	spans := make([]kv.Span, len(x.Layout.Homes))
+func (x *Index) ListSpans() []kvkey.Span {
+	spans := make([]kvkey.Span, len(x.Layout.Homes))
 	for i, home := range x.Layout.Homes {
 		spans[i] = x.GetHomeSpan(home)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -41,11 +42,11 @@ const (
 type comparison struct {
 	outcomes Outcomes
 	// column is zero if the value is at keyPosition in the key.
-	column      kv.ColumnID
+	column      kvrow.ColumnID
 	keyPosition int
 	columnType  types.Type
 	// missing is schema.Column.Missing.
-	missing kv.Row
+	missing kvrow.Row
 	// constants is a sequence of ascending keys.
 	constants []byte
 }
@@ -192,11 +193,11 @@ func (p *comparison) findValueRange(key []byte, rows kv.RowRange) (lowest, highe
 		value, err := decodeKeyColumn(key, p.keyPosition, p.columnType)
 		return value, value, err == nil
 	}
-	if index := slices.IndexFunc(rows.Bounds, func(b kv.ChangeBound) bool { return b.Column == p.column }); index >= 0 {
+	if index := slices.IndexFunc(rows.Bounds, func(b kvrow.ChangeBound) bool { return b.Column == p.column }); index >= 0 {
 		stored, isInteger := rows.Row.GetInt(p.column)
 		low, high := stored+rows.Bounds[index].Low, stored+rows.Bounds[index].High
-		lowest, _ = types.DecodeField(&kv.FieldReader{Int: low}, p.columnType) // The next call has the same error.
-		highest, err := types.DecodeField(&kv.FieldReader{Int: high}, p.columnType)
+		lowest, _ = types.DecodeField(&kvrow.FieldReader{Int: low}, p.columnType) // The next call has the same error.
+		highest, err := types.DecodeField(&kvrow.FieldReader{Int: high}, p.columnType)
 		return lowest, highest, isInteger && low <= stored && stored <= high && err == nil
 	}
 	column := schema.Column{ID: p.column, Type: p.columnType, Missing: p.missing}

@@ -5,23 +5,26 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
-// GetSystemKey returns the key of the positive id in one of the indexes of kv.SchemaKeyspace.
-func GetSystemKey(partition kv.Partition, index uint32, id int64) []byte {
-	return binary.BigEndian.AppendUint64(kv.AppendIndexPrefix(nil, partition, kv.SchemaKeyspace, index), uint64(id))
+// GetSystemKey returns the key of the positive id in one of the indexes of kvkey.SchemaKeyspace.
+func GetSystemKey(partition kvkey.Partition, index uint32, id int64) []byte {
+	return binary.BigEndian.AppendUint64(kvkey.AppendIndexPrefix(nil, partition, kvkey.SchemaKeyspace, index), uint64(id))
 }
 
 // GetRow reads all columns of one key. An absent key yields nil.
-func GetRow(ctx context.Context, txn kv.Txn, key []byte, lock kv.LockPolicy) (kv.Row, error) {
-	rows := make([]kv.Row, 1)
-	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns, Lock: lock}, rows)
+func GetRow(ctx context.Context, txn kv.Txn, key []byte, lock kv.LockPolicy) (kvrow.Row, error) {
+	rows := make([]kvrow.Row, 1)
+	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kvrow.AllColumns, Lock: lock}, rows)
 	return rows[0], err
 }
 
 // NewScans returns a scan of each of spans, with pages of at most limit rows if that is positive.
-func NewScans(spans []kv.Span, limit int) []kv.Scan {
+func NewScans(spans []kvkey.Span, limit int) []kv.Scan {
 	scans := make([]kv.Scan, len(spans))
 	for i, span := range spans {
 		scans[i] = kv.Scan{Span: span, Limit: limit}
@@ -50,9 +53,9 @@ func VisitPairs(
 }
 
 // FindHomes looks for keys of x, which has SpansHomes: first in the home that each names, then in the others. It
-// changes the home of each key to where it exists, or to kv.GlobalHome if it exists nowhere.
+// changes the home of each key to where it exists, or to clusterid.GlobalHome if it exists nowhere.
 func (x *Index) FindHomes(ctx context.Context, txn kv.Txn, keys [][]byte, options kv.ReadOptions) error {
-	rows := make([]kv.Row, len(keys))
+	rows := make([]kvrow.Row, len(keys))
 	if err := txn.Get(ctx, keys, options, rows); err != nil {
 		return err
 	}
@@ -67,17 +70,17 @@ func (x *Index) FindHomes(ctx context.Context, txn kv.Txn, keys [][]byte, option
 
 // SearchOtherHomes is FindHomes for keys that are absent from the homes that they name.
 func SearchOtherHomes(
-	ctx context.Context, txn kv.Txn, homes []kv.RegionID, keys [][]byte, options kv.ReadOptions,
+	ctx context.Context, txn kv.Txn, homes []clusterid.RegionID, keys [][]byte, options kv.ReadOptions,
 ) error {
-	found := make([]kv.RegionID, len(keys))
-	err := kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+	found := make([]clusterid.RegionID, len(keys))
+	err := kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(clusterid.RegionID) bool) error {
 		var candidates [][]byte
 		var keyIndexes []int
 		for i, key := range keys {
 			for _, home := range homes {
-				if found[i] == kv.GlobalHome && home != kv.GetPartition(key).Home && isSelected(home) {
+				if found[i] == clusterid.GlobalHome && home != kvkey.GetPartition(key).Home && isSelected(home) {
 					candidate := slices.Clone(key)
-					kv.SetHome(candidate, home)
+					kvkey.SetHome(candidate, home)
 					candidates, keyIndexes = append(candidates, candidate), append(keyIndexes, i)
 				}
 			}
@@ -85,19 +88,19 @@ func SearchOtherHomes(
 		if len(candidates) == 0 {
 			return nil
 		}
-		rows := make([]kv.Row, len(candidates))
+		rows := make([]kvrow.Row, len(candidates))
 		if err := txn.Get(ctx, candidates, options, rows); err != nil {
 			return err
 		}
 		for i, row := range rows {
 			if row != nil {
-				found[keyIndexes[i]] = kv.GetPartition(candidates[i]).Home
+				found[keyIndexes[i]] = kvkey.GetPartition(candidates[i]).Home
 			}
 		}
 		return nil
 	})
 	for i, key := range keys {
-		kv.SetHome(key, found[i])
+		kvkey.SetHome(key, found[i])
 	}
 	return err
 }

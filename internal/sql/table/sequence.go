@@ -12,9 +12,12 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -40,10 +43,10 @@ var errUnconfirmedUpdate = pgerror.New(pgerror.RegionUnavailable,
 
 // The columns of a state row and of a generation row.
 const (
-	lastValueColumn  kv.ColumnID = 1
-	isCalledColumn   kv.ColumnID = 2
-	runColumn        kv.ColumnID = 3
-	generationColumn kv.ColumnID = 1
+	lastValueColumn  kvrow.ColumnID = 1
+	isCalledColumn   kvrow.ColumnID = 2
+	runColumn        kvrow.ColumnID = 3
+	generationColumn kvrow.ColumnID = 1
 	// A generation row of release 0.3.0 can have column 2.
 )
 
@@ -54,7 +57,7 @@ const (
 // from the local replica each time, so every node abandons its blocks at once.
 type Sequences struct {
 	// CallPeers, unless nil, returns the replies of ServeTransfer on the other reachable nodes.
-	CallPeers func(ctx context.Context, request []byte) map[kv.NodeID][]byte
+	CallPeers func(ctx context.Context, request []byte) map[clusterid.NodeID][]byte
 	// GetGlobalFenceTime, unless nil, identifies the latest recovery of the global group, or returns zero.
 	GetGlobalFenceTime func() hlc.Timestamp
 	// ConfirmGlobalLog, unless nil, reports whether every region has the global log through a timestamp.
@@ -131,8 +134,8 @@ func (d *Draw) Code(c *codec.Codec) {
 // isRevoked reports whether txn sees a setval that followed the reservation of d.
 func (d Draw) isRevoked(ctx context.Context, txn kv.Txn) (bool, error) {
 	key := GetGenerationKey(&schema.Sequence{StateID: d.key.stateID})
-	rows := make([]kv.Row, 1)
-	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}, rows)
+	rows := make([]kvrow.Row, 1)
+	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kvrow.AllColumns, IsUntracked: true}, rows)
 	generation, _ := rows[0].GetInt(generationColumn)
 	return generation > d.generation, err
 }
@@ -168,12 +171,12 @@ func (s *Sequences) Close() {
 }
 
 func getStateKey(sequence *schema.Sequence) []byte {
-	return GetSystemKey(kv.UnleasedGlobal, schema.SequenceStateIndex, sequence.StateID)
+	return GetSystemKey(kvkey.UnleasedGlobal, schema.SequenceStateIndex, sequence.StateID)
 }
 
 // GetGenerationKey returns the key of the row that each setval of sequence changes.
 func GetGenerationKey(sequence *schema.Sequence) []byte {
-	return GetSystemKey(kv.LeasedGlobal, schema.SequenceGenerationIndex, sequence.StateID)
+	return GetSystemKey(kvkey.LeasedGlobal, schema.SequenceGenerationIndex, sequence.StateID)
 }
 
 // ListSequenceKeys returns the keys of the rows that hold the state of sequence.
@@ -216,7 +219,7 @@ func ReadSequenceState(
 	return lastValue, isCalled, err
 }
 
-func decodeState(sequence *schema.Sequence, row kv.Row) (lastValue int64, isCalled bool) {
+func decodeState(sequence *schema.Sequence, row kvrow.Row) (lastValue int64, isCalled bool) {
 	if row == nil {
 		return sequence.Restart, false
 	}
@@ -227,11 +230,11 @@ func decodeState(sequence *schema.Sequence, row kv.Row) (lastValue int64, isCall
 
 // WriteSequenceState sets what ReadSequenceState returns, and ends the run. It does not revoke reserved values.
 func WriteSequenceState(txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
-	row := kv.NewRow(nil).AppendInt(lastValueColumn, lastValue)
+	row := kvrow.NewRow(nil).AppendInt(lastValueColumn, lastValue)
 	if isCalled {
 		row = row.AppendInt(isCalledColumn, 1)
 	}
-	return txn.Put(getStateKey(sequence), row, kv.AllColumns)
+	return txn.Put(getStateKey(sequence), row, kvrow.AllColumns)
 }
 
 // EndRun makes every node draw the next values of sequence from a new Draw.Run.
@@ -249,8 +252,8 @@ func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence,
 	if err != nil {
 		return err
 	}
-	row := kv.NewRow(nil).AppendInt(generationColumn, generation+1)
-	if err := txn.Put(GetGenerationKey(sequence), row, kv.AllColumns); err != nil {
+	row := kvrow.NewRow(nil).AppendInt(generationColumn, generation+1)
+	if err := txn.Put(GetGenerationKey(sequence), row, kvrow.AllColumns); err != nil {
 		return err
 	}
 	return WriteSequenceState(txn, sequence, position.LastValue, position.IsCalled)
@@ -467,13 +470,13 @@ func reserveBlock(ctx context.Context, txn kv.Txn, relation *schema.Table, size 
 		return block{}, err
 	}
 	reserved := block{next, count, generation, chooseRun(sequence, state, next), getCacheKey(sequence), unconfirmed}
-	state = kv.NewRow(nil).AppendInt(lastValueColumn, next+(count-1)*sequence.Increment)
+	state = kvrow.NewRow(nil).AppendInt(lastValueColumn, next+(count-1)*sequence.Increment)
 	state = state.AppendInt(isCalledColumn, 1).AppendInt(runColumn, reserved.run)
-	return reserved, txn.Put(getStateKey(sequence), state, kv.AllColumns)
+	return reserved, txn.Put(getStateKey(sequence), state, kvrow.AllColumns)
 }
 
 // chooseRun returns the Draw.Run of a block that starts at first. state describes the previous block.
-func chooseRun(sequence *schema.Sequence, state kv.Row, first int64) int64 {
+func chooseRun(sequence *schema.Sequence, state kvrow.Row, first int64) int64 {
 	run, _ := state.GetInt(runColumn)
 	lastValue, _ := state.GetInt(lastValueColumn)
 	switch {

@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -26,10 +28,10 @@ const (
 )
 
 const (
-	lowColumn  kv.ColumnID = 1
-	highColumn kv.ColumnID = 2
+	lowColumn  kvrow.ColumnID = 1
+	highColumn kvrow.ColumnID = 2
 	// ruleVersionColumn of schemaLimitRow counts its writes. That of positionLimitRow is the last one that it supersedes.
-	ruleVersionColumn kv.ColumnID = 3
+	ruleVersionColumn kvrow.ColumnID = 3
 )
 
 var errRuleChanged = errors.New("the skip rule of the sequence has changed")
@@ -51,11 +53,11 @@ type limitRow struct {
 
 // ListLimitKeys returns the keys of positionLimitRow and schemaLimitRow, which outlast a RESTART.
 func ListLimitKeys(sequence schema.OID) [][]byte {
-	prefix := slices.Clip(GetSystemKey(kv.UnleasedGlobal, schema.SequenceLimitIndex, int64(sequence)))
+	prefix := slices.Clip(GetSystemKey(kvkey.UnleasedGlobal, schema.SequenceLimitIndex, int64(sequence)))
 	return [][]byte{append(prefix, positionLimitRow), append(prefix, schemaLimitRow)}
 }
 
-func decodeLimit(row kv.Row) (limit limitRow) {
+func decodeLimit(row kvrow.Row) (limit limitRow) {
 	if row == nil {
 		return limitRow{valueRange: allValues}
 	}
@@ -73,10 +75,10 @@ type limitState struct {
 	positionLimit, schemaLimit limitRow
 }
 
-var trackedRead = kv.ReadOptions{Columns: kv.AllColumns, SkipsOptionalLocks: true}
+var trackedRead = kv.ReadOptions{Columns: kvrow.AllColumns, SkipsOptionalLocks: true}
 
 func (r skipRule) readLimitState(ctx context.Context, txn kv.Txn, options kv.ReadOptions) (*limitState, error) {
-	rows := make([]kv.Row, 4)
+	rows := make([]kvrow.Row, 4)
 	err := txn.Get(ctx, append(ListSequenceKeys(r.relation.Sequence), ListLimitKeys(r.relation.OID)...), options, rows)
 	lastValue, isCalled := decodeState(r.relation.Sequence, rows[0])
 	generation, _ := rows[1].GetInt(generationColumn)
@@ -84,8 +86,8 @@ func (r skipRule) readLimitState(ctx context.Context, txn kv.Txn, options kv.Rea
 }
 
 func (r skipRule) writeLimit(txn kv.Txn, rowIndex byte, limit limitRow) error {
-	row := kv.NewRow(nil).AppendInt(lowColumn, limit.low).AppendInt(highColumn, limit.high)
-	return txn.Put(ListLimitKeys(r.relation.OID)[rowIndex], row.AppendInt(ruleVersionColumn, limit.ruleVersion), kv.AllColumns)
+	row := kvrow.NewRow(nil).AppendInt(lowColumn, limit.low).AppendInt(highColumn, limit.high)
+	return txn.Put(ListLimitKeys(r.relation.OID)[rowIndex], row.AppendInt(ruleVersionColumn, limit.ruleVersion), kvrow.AllColumns)
 }
 
 func (l *limitState) getSchemaLimit() valueRange {

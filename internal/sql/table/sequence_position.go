@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
 
@@ -19,8 +20,8 @@ type SequencePosition struct {
 // ReadUntrackedPosition returns the position of sequence at txn's snapshot. A recorded read would conflict with
 // the nextval and setval of txn's own session, and a lock would block them.
 func ReadUntrackedPosition(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (SequencePosition, error) {
-	rows := make([]kv.Row, 1)
-	options := kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true, SkipsOptionalLocks: true}
+	rows := make([]kvrow.Row, 1)
+	options := kv.ReadOptions{Columns: kvrow.AllColumns, IsUntracked: true, SkipsOptionalLocks: true}
 	err := txn.Get(ctx, [][]byte{getStateKey(sequence)}, options, rows)
 	lastValue, isCalled := decodeState(sequence, rows[0])
 	return SequencePosition{lastValue, isCalled}, err

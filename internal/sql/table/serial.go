@@ -10,6 +10,8 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/types"
 )
 
@@ -36,8 +38,8 @@ const (
 
 // The columns of a serial record.
 const (
-	recordRunColumn   kv.ColumnID = 1
-	recordFloorColumn kv.ColumnID = 2
+	recordRunColumn   kvrow.ColumnID = 1
+	recordFloorColumn kvrow.ColumnID = 2
 )
 
 // HasSerialRecord reports whether every writer of x must maintain S23. It ignores the column's default, which
@@ -51,7 +53,7 @@ func (x *Index) HasSerialRecord() bool {
 
 // AppendSerialPrefix appends what the keys of the serial record and the markers of x start with.
 func (x *Index) AppendSerialPrefix(buffer []byte) []byte {
-	return kv.AppendIndexPrefix(buffer, kv.LeasedGlobal, x.Keyspace, x.StorageID)
+	return kvkey.AppendIndexPrefix(buffer, kvkey.LeasedGlobal, x.Keyspace, x.StorageID)
 }
 
 // SerialRecord is one statement's view of the record and the markers of an index.
@@ -86,8 +88,8 @@ func CreateSerialRecord(txn kv.Txn, index *Index) error {
 }
 
 func (r *SerialRecord) write(txn kv.Txn) error {
-	row := kv.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
-	return txn.Put(r.getKey(0, 0), row, kv.AllColumns)
+	row := kvrow.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
+	return txn.Put(r.getKey(0, 0), row, kvrow.AllColumns)
 }
 
 // GetSerialRecordKey requires HasSerialRecord.
@@ -101,9 +103,9 @@ func (r *SerialRecord) getKey(run, bucket int64) []byte {
 
 func (r *SerialRecord) getRow(
 	ctx context.Context, txn kv.Txn, run, bucket int64, options kv.ReadOptions,
-) (kv.Row, error) {
-	rows := make([]kv.Row, 1)
-	options.Columns, options.SeeStatementWrites = kv.AllColumns, true
+) (kvrow.Row, error) {
+	rows := make([]kvrow.Row, 1)
+	options.Columns, options.SeeStatementWrites = kvrow.AllColumns, true
 	// Every insert reads these global rows, so a lock on one would make all of them global, and run them in turn.
 	options.SkipsOptionalLocks = true
 	err := txn.Get(ctx, [][]byte{r.getKey(run, bucket)}, options, rows)
@@ -158,7 +160,7 @@ func (r *SerialRecord) MarkKey(ctx context.Context, txn kv.Txn, key int64) error
 		return err
 	}
 	r.isMarked = true
-	return txn.Put(r.getKey(r.run, r.bucket), kv.NewRow(nil), kv.AllColumns)
+	return txn.Put(r.getKey(r.run, r.bucket), kvrow.NewRow(nil), kvrow.AllColumns)
 }
 
 func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, options kv.ReadOptions) error {
@@ -259,7 +261,7 @@ func (r *SerialRecord) readHighestKeys(
 		}
 		for _, scan := range scans {
 			for i, pair := range scan.Pairs {
-				key, _, err := types.DecodeKey(pair.Key[kv.IndexPrefixLength:], column.Type)
+				key, _, err := types.DecodeKey(pair.Key[kvkey.IndexPrefixLength:], column.Type)
 				if err != nil {
 					return nil, 0, err
 				}

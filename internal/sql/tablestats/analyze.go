@@ -1,7 +1,10 @@
 package tablestats
 
 import (
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -72,8 +75,8 @@ func (r *sampledRows) takeColumn(values []sampledValue, pageIndex int) []sampled
 }
 
 // analyzeTable samples the rows of a table in homes. It assumes that the table's other homes have similar rows.
-func analyzeTable(layout *table.Layout, homes []kv.RegionID, scan ScanFunc) (*Table, error) {
-	var spans []kv.Span
+func analyzeTable(layout *table.Layout, homes []clusterid.RegionID, scan ScanFunc) (*Table, error) {
+	var spans []kvkey.Span
 	for _, home := range homes {
 		spans = append(spans, layout.Primary().GetHomeSpan(home))
 	}
@@ -99,7 +102,7 @@ func summarizeSample(layout *table.Layout, sampled sample[sampledRows]) *Table {
 	if sampledCount < minDescribedRows {
 		return result
 	}
-	result.Columns = map[kv.ColumnID]*Column{}
+	result.Columns = map[kvrow.ColumnID]*Column{}
 	values := make([]sampledValue, 0, int(sampledCount))
 	for ordinal := range min(len(layout.Table.Columns), maxColumnCount) {
 		values = values[:0]

@@ -12,7 +12,9 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -149,7 +151,7 @@ func (c *Collector) Refresh(ctx context.Context, catalog *schema.Catalog, relati
 // sampleTable reads the homes that have an available replica in this region. It returns nil if that fails.
 func (c *Collector) sampleTable(catalog *schema.Catalog, relation *schema.Table, scan ScanFunc) (sampled *Table) {
 	layout := table.NewLayout(relation, catalog.GetRegions(c.store.InitialRegions()))
-	homes := slices.DeleteFunc(slices.Clone(layout.Homes), func(home kv.RegionID) bool {
+	homes := slices.DeleteFunc(slices.Clone(layout.Homes), func(home clusterid.RegionID) bool {
 		return layout.IsRemote(home, c.store.LocalRegion()) ||
 			scan([]kv.Scan{{Span: layout.Primary().GetHomeSpan(home), Limit: 1}}) != nil
 	})
@@ -172,7 +174,7 @@ func (c *Collector) newScanFunc(ctx context.Context, staleness time.Duration) Sc
 			copy(scans, requested)
 			txn.BeginStatement(kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: unavailableTimeout})
 			return txn.Scan(ctx, scans, kv.ReadOptions{
-				Columns: kv.AllColumns, IsUntracked: true, ReportsPartition: true,
+				Columns: kvrow.AllColumns, IsUntracked: true, ReportsPartition: true,
 			})
 		})
 	}

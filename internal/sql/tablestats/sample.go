@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 )
 
 const (
@@ -35,7 +36,7 @@ type page[Rows any] struct {
 // takeSample reads a number of rows that is logarithmic in the size of spans. Each level reads the first page of
 // every span and halves the rest. Once there are too many spans, it keeps a random half of them, and half
 // of the pages so far. So every row is in the result with the probability 1/weight, and a small index is read whole.
-func takeSample[Rows any](spans []kv.Span, scan ScanFunc, convertRows func([]kv.Pair) Rows) (sample[Rows], error) {
+func takeSample[Rows any](spans []kvkey.Span, scan ScanFunc, convertRows func([]kv.Pair) Rows) (sample[Rows], error) {
 	result := sample[Rows]{weight: 1}
 	// With a fixed seed, all nodes draw the same sample of the same rows.
 	random := rand.New(rand.NewPCG(0, 0))
@@ -69,7 +70,7 @@ func keepRandomHalf[T any](random *rand.Rand, elements []T) (kept []T) {
 }
 
 // readFirstPages visits the first page of each of spans, and returns the halves of what remains of them.
-func readFirstPages(spans []kv.Span, scan ScanFunc, visit func([]kv.Pair)) (halves []kv.Span, err error) {
+func readFirstPages(spans []kvkey.Span, scan ScanFunc, visit func([]kv.Pair)) (halves []kvkey.Span, err error) {
 	scans := make([]kv.Scan, 0, 2*len(spans))
 	for _, span := range spans {
 		scans = append(scans, kv.Scan{Span: span, Limit: pageRowCount}, kv.Scan{Span: span, Limit: 1, Reverse: true})
@@ -82,34 +83,34 @@ func readFirstPages(spans []kv.Span, scan ScanFunc, visit func([]kv.Pair)) (halv
 		if len(forward.Pairs) > 0 {
 			visit(forward.Pairs)
 		}
-		rest := kv.Span{Start: bytes.Clone(forward.Span.Start), End: bytes.Clone(forward.Span.End)}
+		rest := kvkey.Span{Start: bytes.Clone(forward.Span.Start), End: bytes.Clone(forward.Span.End)}
 		switch {
 		case forward.Done:
 		case len(backward.Pairs) > 0:
 			halves = append(halves, halveSpan(rest, backward.Pairs[0].Key)...)
 		default: // The last range of the span has no rows.
-			halves = append(halves, kv.Span{Start: rest.Start, End: bytes.Clone(backward.Span.End)})
+			halves = append(halves, kvkey.Span{Start: rest.Start, End: bytes.Clone(backward.Span.End)})
 		}
 	}
-	return slices.DeleteFunc(halves, kv.Span.IsEmpty), nil
+	return slices.DeleteFunc(halves, kvkey.Span.IsEmpty), nil
 }
 
 // halveSpan divides span by the first byte in which its start and lastKey differ. Unlike the arithmetic middle,
 // that separates integers of different lengths at once, instead of giving most spans to the few short ones.
-func halveSpan(span kv.Span, lastKey []byte) []kv.Span {
+func halveSpan(span kvkey.Span, lastKey []byte) []kvkey.Span {
 	offset := countCommonBytes(string(span.Start), string(lastKey))
 	if offset == len(lastKey) || offset == len(span.Start) {
-		return []kv.Span{span}
+		return []kvkey.Span{span}
 	}
 	middleByte := (int(span.Start[offset]) + int(lastKey[offset]) + 1) / 2
-	before, inside, _ := span.Cut(kv.Span{
+	before, inside, _ := span.Cut(kvkey.Span{
 		Start: append(bytes.Clone(lastKey[:offset]), byte(middleByte)), End: span.End,
 	})
-	return []kv.Span{before, inside}
+	return []kvkey.Span{before, inside}
 }
 
 // EstimateBytes returns the size of the keys and rows in spans, before compression and replication.
-func EstimateBytes(spans []kv.Span, scan ScanFunc) (int64, error) {
+func EstimateBytes(spans []kvkey.Span, scan ScanFunc) (int64, error) {
 	sampled, err := takeSample(spans, scan, countBytes)
 	byteCount := 0
 	for _, sampledPage := range sampled.pages {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/types"
 	"regionsql/internal/testutil"
 )
@@ -59,7 +60,7 @@ func (x *sortedKeys) scan(scans []kv.Scan) error {
 }
 
 func (x *sortedKeys) takeSample(t *testing.T) sample[[]kv.Pair] {
-	sampled, err := takeSample([]kv.Span{kv.PrefixSpan(nil)}, x.scan, slices.Clone[[]kv.Pair])
+	sampled, err := takeSample([]kvkey.Span{kvkey.PrefixSpan(nil)}, x.scan, slices.Clone[[]kv.Pair])
 	testutil.RequireNoError(t, err)
 	return sampled
 }

@@ -14,7 +14,7 @@ import (
 	"sort"
 	"strings"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/types"
 )
 
@@ -35,7 +35,7 @@ type Table struct {
 	// RowBytes is the average size of a row with its key.
 	RowBytes float64
 	// Columns lacks the columns about which nothing is known.
-	Columns map[kv.ColumnID]*Column
+	Columns map[kvrow.ColumnID]*Column
 }
 
 // Column is the distribution of one column. All fractions are of the table's rows.

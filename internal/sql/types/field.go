@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // EscrowRange reports whether t is an exact numeric type that rows store as an integer field, which
@@ -29,7 +29,7 @@ func (t Type) EscrowRange() (scale int, minimum, maximum int64, ok bool) {
 //
 // Values of IntKind, and finite numerics with an EscrowRange, are integer fields. Strings and jsonb
 // are their text. Everything else is the output of appendStoredBytes.
-func AppendField(row kv.Row, column kv.ColumnID, t Type, v Value) kv.Row {
+func AppendField(row kvrow.Row, column kvrow.ColumnID, t Type, v Value) kvrow.Row {
 	switch v.kind {
 	case NullKind:
 		return row
@@ -50,11 +50,11 @@ func AppendField(row kv.Row, column kv.ColumnID, t Type, v Value) kv.Row {
 	// The payload is built in the row's spare capacity, beyond the longest field header.
 	payloadStart := len(row) + 2*binary.MaxVarintLen32
 	staged := appendStoredBytes(slices.Grow(row, payloadStart-len(row))[:payloadStart], t, v)
-	return kv.Row(staged[:len(row)]).AppendBytes(column, staged[payloadStart:])
+	return kvrow.Row(staged[:len(row)]).AppendBytes(column, staged[payloadStart:])
 }
 
 // DecodeField decodes the current field of fields. The value may alias the row.
-func DecodeField(fields *kv.FieldReader, t Type) (Value, error) {
+func DecodeField(fields *kvrow.FieldReader, t Type) (Value, error) {
 	if fields.IsBytes {
 		return decodeStoredBytes(t, fields.Bytes)
 	}

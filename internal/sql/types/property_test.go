@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 const samplesPerType = 3000
@@ -155,7 +155,7 @@ func TestLosslessFormatsRoundTrip(t *testing.T) {
 			return v, err
 		},
 		"field": func(t Type, v Value) (Value, error) {
-			fields := AppendField(kv.NewRow(nil), 300, t, v).Fields()
+			fields := AppendField(kvrow.NewRow(nil), 300, t, v).Fields()
 			fields.Next()
 			return DecodeField(&fields, t)
 		},
@@ -204,7 +204,7 @@ func TestCommonTypesDoNotAllocate(t *testing.T) {
 		allocations := testing.AllocsPerRun(10, func() {
 			v, _ := ParseText(nil, sqlType, text)
 			AppendKey(AppendText(buffer, nil, sqlType, v), v, KeyOrder{})
-			fields := AppendField(kv.NewRow(buffer), 1, sqlType, v).Fields()
+			fields := AppendField(kvrow.NewRow(buffer), 1, sqlType, v).Fields()
 			fields.Next()
 			_, fieldErr := DecodeField(&fields, sqlType)
 			if _, err := ParseBinary(nil, sqlType, AppendBinary(buffer, sqlType, v)); err != nil || fieldErr != nil {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -67,7 +67,7 @@ func TestS2DriftPastTheBoundStopsOnlyTheDriftingNodes(t *testing.T) {
 func startDriftingCluster(t *testing.T) *driftingCluster {
 	c := &driftingCluster{T: t, clocks: map[int]*hlc.Clock{}, offsets: map[int]time.Duration{}}
 	c.target = workloadtest.DescribeCluster(servertest.Start(t, servertest.Options{
-		Configure: func(id kv.NodeID, config *server.Config) { c.clocks[int(id)] = config.Clock },
+		Configure: func(id clusterid.NodeID, config *server.Config) { c.clocks[int(id)] = config.Clock },
 	}))
 	testutil.RequireNoError(t, history.Init(t.Context(), c.target))
 	return c

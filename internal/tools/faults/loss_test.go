@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
 	"regionsql/internal/server/servertest"
@@ -193,7 +193,7 @@ func (r *lossRun) require(err error) {
 	}
 }
 
-func (r *lossRun) getOperatorNode() kv.NodeID {
+func (r *lossRun) getOperatorNode() clusterid.NodeID {
 	return r.servers.ListNodes(r.regions[len(r.regions)-1])[0]
 }
 
@@ -257,7 +257,7 @@ func (r *lossRun) restartWithDisks(ids []int, disks map[int]*vfs.MemFS) {
 func (r *lossRun) waitUntilRunning(ids ...int) {
 	for _, id := range ids {
 		servertest.WaitUntil(r.t, time.Minute, func() error {
-			if r.servers.GetServer(kv.NodeID(id)).Placement() == nil {
+			if r.servers.GetServer(clusterid.NodeID(id)).Placement() == nil {
 				return fmt.Errorf("node %d has not joined", id)
 			}
 			return nil
@@ -378,7 +378,7 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 func (r *lossRun) recordRestart(node int) {
 	r.restartedNodes = append(r.restartedNodes, node)
 	voters := r.listGlobalVoters()
-	undisturbed := slices.DeleteFunc(slices.Clone(voters), func(voter kv.NodeID) bool {
+	undisturbed := slices.DeleteFunc(slices.Clone(voters), func(voter clusterid.NodeID) bool {
 		return slices.Contains(r.lostNodes, int(voter)) || slices.Contains(r.restartedNodes, int(voter))
 	})
 	hasAbsentVoters := len(r.listNodes(r.regions[0])) > r.servers.NodesPerRegion
@@ -392,15 +392,15 @@ func (r *lossRun) recordRestart(node int) {
 
 // listGlobalVoters returns the Raft configuration of a surviving leader, if there is one. The topology already names
 // the replacements that are still learners.
-func (r *lossRun) listGlobalVoters() []kv.NodeID {
+func (r *lossRun) listGlobalVoters() []clusterid.NodeID {
 	for _, id := range r.servers.ListNodes(r.regions[len(r.lostRegions):]...) {
 		for _, status := range r.servers.GetServer(id).Placement().Replication.GetStatus() {
-			if status.Group == kv.GlobalGroup && status.Role == replication.RoleLeader {
+			if status.Group == clusterid.GlobalGroup && status.Role == replication.RoleLeader {
 				return status.Voters
 			}
 		}
 	}
-	return r.servers.GetServer(r.getOperatorNode()).Placement().Registry.Get().Groups[kv.GlobalGroup].Voters
+	return r.servers.GetServer(r.getOperatorNode()).Placement().Registry.Get().Groups[clusterid.GlobalGroup].Voters
 }
 
 // recoverGlobalAfterPowerLoss allows no loss, since a quorum of the global voters still has its disks. The group stops

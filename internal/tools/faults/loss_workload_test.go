@@ -15,7 +15,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
@@ -99,7 +99,7 @@ func (w *lossWorkload) stop() {
 }
 
 // startClients starts a client of node for probes, one for its own region and one for all homes.
-func (w *lossWorkload) startClients(node kv.NodeID, region string) {
+func (w *lossWorkload) startClients(node clusterid.NodeID, region string) {
 	w.startClient(node, 2, func(connection *pgx.Conn, _ *rand.Rand) {
 		w.runTransaction(connection, w.newTransaction(insertedRow{table: "probes", region: region}))
 	})
@@ -123,7 +123,7 @@ func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 }
 
 // startRewrite gives events new indexes, unless the loss interrupts that.
-func (w *lossWorkload) startRewrite(node kv.NodeID) {
+func (w *lossWorkload) startRewrite(node clusterid.NodeID) {
 	connection, err := w.cluster.TryConnect(w.ctx, node)
 	testutil.RequireNoError(w.t, err)
 	w.clients.Go(func() {
@@ -133,7 +133,7 @@ func (w *lossWorkload) startRewrite(node kv.NodeID) {
 	})
 }
 
-func (w *lossWorkload) startClient(node kv.NodeID, number uint64, runTurn func(*pgx.Conn, *rand.Rand)) {
+func (w *lossWorkload) startClient(node clusterid.NodeID, number uint64, runTurn func(*pgx.Conn, *rand.Rand)) {
 	random := rand.New(rand.NewPCG(w.cluster.Seed, uint64(node)<<8|number))
 	w.clients.Go(func() {
 		for ctxtime.Sleep(w.ctx, maxLossClientDelay) == nil {
@@ -153,7 +153,7 @@ func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Durat
 	return shortest + time.Duration(random.Int64N(int64(longest-shortest)))
 }
 
-func (w *lossWorkload) readLatestRow(connection *pgx.Conn, node kv.NodeID, region string) {
+func (w *lossWorkload) readLatestRow(connection *pgx.Conn, node clusterid.NodeID, region string) {
 	w.mutex.Lock()
 	row, exists := w.latestRows[region]
 	w.mutex.Unlock()
@@ -254,7 +254,7 @@ func (l *allowedLoss) covers(transaction *lossTransaction, home string) bool {
 }
 
 // checkRows compares the rows that node reads with the outcomes that the clients saw.
-func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
+func (w *lossWorkload) checkRows(node clusterid.NodeID, allowed *allowedLoss) {
 	t, connection := w.t, w.cluster.Connect(node)
 	servertest.Execute(t, connection, "SET unavailable_timeout = '1min'")
 	isStored := map[string]bool{}

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -67,7 +67,7 @@ func startMemoryCluster(t *testing.T, options servertest.Options, lossPercent fl
 		nodes: make(map[int]*memoryNode), lossPercent: lossPercent, blocked: make(map[[2]int]bool)}
 	c.localLoss = []float64{0, 0.001, 0.02}[c.random.IntN(3)]
 	configure := options.Configure
-	options.Configure = func(id kv.NodeID, config *server.Config) {
+	options.Configure = func(id clusterid.NodeID, config *server.Config) {
 		configure(id, config)
 		c.configureNode(int(id), config)
 	}
@@ -121,7 +121,7 @@ func (n *memoryNode) throttleFileCreation() {
 	}
 }
 
-func getHost(id int) string { return servertest.GetHost(kv.NodeID(id)) }
+func getHost(id int) string { return servertest.GetHost(clusterid.NodeID(id)) }
 
 func (c *memoryCluster) updateNetwork() {
 	network := c.servers.Network
@@ -155,7 +155,7 @@ func (c *memoryCluster) KillNodes(ids []int) error {
 			node.marker = nil
 		}
 		node.paused.Store(false)
-		_ = c.servers.KillAndGetError(kv.NodeID(id)) // The runner has called CheckRunning.
+		_ = c.servers.KillAndGetError(clusterid.NodeID(id)) // The runner has called CheckRunning.
 		c.servers.Network.ResetConnections(getHost(id))
 	}
 	c.updateNetwork()
@@ -163,7 +163,7 @@ func (c *memoryCluster) KillNodes(ids []int) error {
 }
 
 func (c *memoryCluster) Shutdown(id int) error {
-	if running := c.servers.GetServer(kv.NodeID(id)); running != nil {
+	if running := c.servers.GetServer(clusterid.NodeID(id)); running != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
 		running.Drain(ctx)
@@ -174,15 +174,15 @@ func (c *memoryCluster) Shutdown(id int) error {
 
 func (c *memoryCluster) Restart(id int) error {
 	var err error
-	if c.servers.GetServer(kv.NodeID(id)) != nil {
+	if c.servers.GetServer(clusterid.NodeID(id)) != nil {
 		err = c.KillNodes([]int{id})
 	}
-	c.servers.Restart(kv.NodeID(id))
+	c.servers.Restart(clusterid.NodeID(id))
 	return err
 }
 
 func (c *memoryCluster) CheckRunning(id int) error {
-	running := c.servers.GetServer(kv.NodeID(id))
+	running := c.servers.GetServer(clusterid.NodeID(id))
 	if running == nil {
 		return errors.New("the node was killed")
 	}
@@ -247,7 +247,7 @@ func (c *memoryCluster) UpdateDegradation(id int, update func(*localcluster.Degr
 	if !node.degradation.IsStoreStalled {
 		return c.flushes.Wait()
 	}
-	c.flushes.Go(c.servers.GetServer(kv.NodeID(id)).Placement().Host.Engine.Flush)
+	c.flushes.Go(c.servers.GetServer(clusterid.NodeID(id)).Placement().Host.Engine.Flush)
 	return nil
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/tools/workload/client"
 )
 
@@ -27,7 +27,7 @@ type replica struct {
 	voterCount, pendingCount, lockCount int
 }
 
-func (r replica) isGlobal() bool { return r.group == int(kv.GlobalGroup) }
+func (r replica) isGlobal() bool { return r.group == int(clusterid.GlobalGroup) }
 func (r replica) isBusy() bool   { return r.pendingCount > 0 || r.lockCount > 0 }
 
 // waitForRecovery waits until every node serves SQL and every group has all its voters.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/client"
@@ -22,7 +22,7 @@ func TestRegionLossUnderTheShop(t *testing.T) {
 			config.Regions = append(config.Regions, options.Regions[(int(seed/2)+2*i)%len(options.Regions)])
 		}
 		config.Recover = func(ctx context.Context, gateway client.Node, region string) (string, error) {
-			return config.Cluster.(*memoryCluster).servers.Recover(ctx, kv.NodeID(gateway.ID),
+			return config.Cluster.(*memoryCluster).servers.Recover(ctx, clusterid.NodeID(gateway.ID),
 				servertest.RecoverOptions{Name: region, AcceptsDataLoss: true, Timeout: regionRecoveryTimeout})
 		}
 		testutil.RequireNoError(t, RunRegionLoss(t.Context(), config))

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/placement"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -67,7 +67,7 @@ func drawOptions(t *testing.T, seed uint64) servertest.Options {
 		Regions:        localcluster.NewDefaultTopology().Regions[:[]int{3, 3, 3, 5}[random.IntN(4)]],
 		NodesPerRegion: []int{3, 3, 4}[random.IntN(3)],
 		MaxClockOffset: []time.Duration{5, 50, 500}[seed%3] * time.Millisecond,
-		Configure: func(_ kv.NodeID, config *server.Config) {
+		Configure: func(_ clusterid.NodeID, config *server.Config) {
 			config.Placement.DeadNodeTimeout = deadNodeTimeout
 			if seed%2 == 0 {
 				config.TransactionMemoryBytes = smallTransactionMemoryBytes

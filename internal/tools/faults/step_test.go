@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
@@ -27,7 +27,7 @@ func runSteppingCluster(t *testing.T, offsets clockOffsets, run func(*steppingCl
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &steppingCluster{t: t, clocks: map[int]*hlc.Clock{}, offsets: offsets}
-		c.Cluster = servertest.Start(t, servertest.Options{RoundTrip: 200 * time.Millisecond, Configure: func(id kv.NodeID, config *server.Config) {
+		c.Cluster = servertest.Start(t, servertest.Options{RoundTrip: 200 * time.Millisecond, Configure: func(id clusterid.NodeID, config *server.Config) {
 			c.clocks[int(id)] = config.Clock
 			c.setOffset(int(id), offsets[int(id)])
 		}})
@@ -42,7 +42,7 @@ func (c *steppingCluster) setOffset(id int, offset time.Duration) {
 }
 
 func (c *steppingCluster) killNode(id int) {
-	c.Kill(kv.NodeID(id))
+	c.Kill(clusterid.NodeID(id))
 	delete(c.clocks, id)
 }
 

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport"
 )
 
 type pieceID struct {
-	sender kv.NodeID
+	sender clusterid.NodeID
 	number uint64
 }
 
@@ -27,7 +27,7 @@ type source struct {
 	timedOutAt time.Time
 }
 
-func (e *Endpoint) getSourceLocked(node kv.NodeID) *source {
+func (e *Endpoint) getSourceLocked(node clusterid.NodeID) *source {
 	if e.sources[node] == nil {
 		e.sources[node] = &source{arrived: make(chan struct{})}
 	}

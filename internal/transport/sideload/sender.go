@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport"
 )
 
@@ -25,12 +25,12 @@ type preload struct {
 	payload []byte
 	pieces  pieceRange
 	// holders have acknowledged every piece, and have not been sent a reference yet.
-	holders []kv.NodeID
+	holders []clusterid.NodeID
 }
 
 // Preload sends payload, which it retains, to nodes. It returns once each of them has it, has failed or
 // has timed out. Condense replaces the payload in a message in which the returned tag precedes it.
-func (e *Endpoint) Preload(nodes []kv.NodeID, payload []byte) (tag []byte) {
+func (e *Endpoint) Preload(nodes []clusterid.NodeID, payload []byte) (tag []byte) {
 	sent := &preload{payload: payload, pieces: e.allocatePieces(payload)}
 	encoded, byteCount := e.encodePieces(sent.pieces, payload)
 	weight := int64(min(byteCount, maxUnacknowledgedBytes))
@@ -40,7 +40,7 @@ func (e *Endpoint) Preload(nodes []kv.NodeID, payload []byte) (tag []byte) {
 	defer e.window.Release(weight)
 
 	type acknowledgement struct {
-		node kv.NodeID
+		node clusterid.NodeID
 		err  error
 	}
 	acknowledgements := make(chan acknowledgement, len(nodes)*len(encoded))
@@ -53,7 +53,7 @@ func (e *Endpoint) Preload(nodes []kv.NodeID, payload []byte) (tag []byte) {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, transferTimeout)
 	defer cancel()
-	storedCounts := map[kv.NodeID]int{}
+	storedCounts := map[clusterid.NodeID]int{}
 	for range cap(acknowledgements) {
 		select {
 		case <-ctx.Done():
@@ -63,7 +63,7 @@ func (e *Endpoint) Preload(nodes []kv.NodeID, payload []byte) (tag []byte) {
 			}
 		}
 	}
-	sent.holders = slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool {
+	sent.holders = slices.DeleteFunc(slices.Clone(nodes), func(node clusterid.NodeID) bool {
 		return storedCounts[node] < len(encoded)
 	})
 
@@ -91,7 +91,7 @@ func (e *Endpoint) encodePieces(pieces pieceRange, data []byte) (encoded [][]byt
 
 // Condense returns what to send to node, copyCount times and with Config.CondensedMethod, instead of
 // message. It returns nil if the message should be sent as it is. It does not block or retain message.
-func (e *Endpoint) Condense(node kv.NodeID, message []byte, copyCount int) []byte {
+func (e *Endpoint) Condense(node clusterid.NodeID, message []byte, copyCount int) []byte {
 	var segments []segment
 	for rest := message; len(rest) > 0; {
 		var next segment
@@ -109,7 +109,7 @@ func (e *Endpoint) Condense(node kv.NodeID, message []byte, copyCount int) []byt
 
 // cutAtPreload divides data after the first payload that node holds. Each is replaced only once, so
 // a message that is sent again, perhaps because the node lost the pieces, is complete.
-func (e *Endpoint) cutAtPreload(node kv.NodeID, data []byte) (first segment, rest []byte) {
+func (e *Endpoint) cutAtPreload(node clusterid.NodeID, data []byte) (first segment, rest []byte) {
 	e.senderMutex.Lock()
 	defer e.senderMutex.Unlock()
 	for rest = data; !e.preloads.isEmpty(); {
@@ -122,7 +122,7 @@ func (e *Endpoint) cutAtPreload(node kv.NodeID, data []byte) (first segment, res
 		if sent == nil || !slices.Contains(sent.holders, node) {
 			continue
 		}
-		sent.holders = slices.DeleteFunc(sent.holders, func(holder kv.NodeID) bool { return holder == node })
+		sent.holders = slices.DeleteFunc(sent.holders, func(holder clusterid.NodeID) bool { return holder == node })
 		if len(sent.holders) == 0 {
 			e.preloads.remove(sent.pieces.first)
 		}
@@ -144,7 +144,7 @@ func findPayload(data, payload []byte) int {
 	return start
 }
 
-func (e *Endpoint) sendInBackground(node kv.NodeID, data []byte) pieceRange {
+func (e *Endpoint) sendInBackground(node clusterid.NodeID, data []byte) pieceRange {
 	pieces := e.allocatePieces(data)
 	go func() {
 		encoded, _ := e.encodePieces(pieces, data)

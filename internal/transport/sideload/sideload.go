@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/transport"
 )
 
@@ -78,14 +78,14 @@ type Endpoint struct {
 	receiverMutex sync.Mutex
 	pieces        *expiringMap[pieceID, *receivedPiece]
 	usedPieces    *expiringMap[pieceID, bool]
-	sources       map[kv.NodeID]*source
+	sources       map[clusterid.NodeID]*source
 }
 
 // NewEndpoint registers the transport handlers. No wait outlasts ctx.
 func NewEndpoint(ctx context.Context, config Config) (e *Endpoint, err error) {
 	e = &Endpoint{
 		config: config, ctx: ctx, tagPrefix: binary.BigEndian.AppendUint64(nil, rand.Uint64()),
-		window: semaphore.NewWeighted(maxUnacknowledgedBytes), sources: map[kv.NodeID]*source{},
+		window: semaphore.NewWeighted(maxUnacknowledgedBytes), sources: map[clusterid.NodeID]*source{},
 	}
 	e.lastPieceNumber.Store(rand.Uint64N(1 << 62))
 	e.preloads = newExpiringMap[uint64, *preload](&e.senderMutex, senderRetention, maxSenderBytes)

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/memnet"
 	"regionsql/internal/transport/transporttest"
@@ -19,8 +19,8 @@ const (
 	methodPiece transport.Method = 16 + iota
 	methodCondensed
 
-	receiverNode kv.NodeID = 2
-	roundTrip              = 100 * time.Millisecond
+	receiverNode clusterid.NodeID = 2
+	roundTrip                     = 100 * time.Millisecond
 )
 
 type testPair struct {
@@ -75,7 +75,7 @@ func (p *testPair) expectDeliveries(expected ...[]byte) {
 // preloadMessage returns a message that contains a preloaded payload.
 func (p *testPair) preloadMessage(seed byte, byteCount int) []byte {
 	payload := generateBytes(seed, byteCount)
-	return slices.Concat([]byte("head"), p.sender.Preload([]kv.NodeID{receiverNode}, payload), []byte("gap"), payload, []byte("tail"))
+	return slices.Concat([]byte("head"), p.sender.Preload([]clusterid.NodeID{receiverNode}, payload), []byte("gap"), payload, []byte("tail"))
 }
 
 func (p *testPair) countRetainedBytes() int {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -17,7 +17,7 @@ import (
 type Attempts struct {
 	txn protocol.TxnID
 	// groups lists the groups in which the transaction may have locks or attempts.
-	groups []kv.GroupID
+	groups []clusterid.GroupID
 	// The attempts in (abortedThrough, last] may be logged.
 	abortedThrough, last protocol.AttemptNumber
 	// inDoubt, unless zero, is an attempt that its participants may have committed without the gateway
@@ -32,7 +32,7 @@ type Attempts struct {
 func (r *Attempts) Reset(txn protocol.TxnID) { *r = Attempts{txn: txn, groups: r.groups[:0]} }
 
 // AddGroup records that a request is about to take locks in group.
-func (r *Attempts) AddGroup(group kv.GroupID) {
+func (r *Attempts) AddGroup(group clusterid.GroupID) {
 	if !r.HasLocksIn(group) {
 		r.groups = append(r.groups, group)
 	}
@@ -47,7 +47,7 @@ func (r *Attempts) RecordAlignment(response *protocol.Response) {
 func (r *Attempts) HasLocks() bool { return len(r.groups) > 0 }
 
 // HasLocksIn reports whether the transaction may have a lock in group.
-func (r *Attempts) HasLocksIn(group kv.GroupID) bool { return slices.Contains(r.groups, group) }
+func (r *Attempts) HasLocksIn(group clusterid.GroupID) bool { return slices.Contains(r.groups, group) }
 
 // CanCommit reports whether attempt, which may be zero for none, has not been aborted.
 func (r *Attempts) CanCommit(attempt protocol.AttemptNumber) bool { return attempt > r.abortedThrough }
@@ -73,8 +73,8 @@ func (r *Attempts) startLocalAttempt() protocol.AttemptNumber {
 func (r *Attempts) recordRefusal() { r.inDoubt = 0 }
 
 // removeGroup excludes a group that needs no notice.
-func (r *Attempts) removeGroup(removed kv.GroupID) {
-	r.groups = slices.DeleteFunc(r.groups, func(group kv.GroupID) bool { return group == removed })
+func (r *Attempts) removeGroup(removed clusterid.GroupID) {
+	r.groups = slices.DeleteFunc(r.groups, func(group clusterid.GroupID) bool { return group == removed })
 }
 
 // SetPartitioned records whether the latest request found another region unreachable.
@@ -103,8 +103,8 @@ func (r *Attempts) AnnounceStall() protocol.Finish {
 }
 
 // announceSingleHold tells group that it has the transaction's only row with a hold (S17).
-func (r *Attempts) announceSingleHold(group kv.GroupID) protocol.Finish {
-	return protocol.Finish{Groups: []kv.GroupID{group}, Txn: r.txn, KeepLocks: true, HasSingleHold: true}
+func (r *Attempts) announceSingleHold(group clusterid.GroupID) protocol.Finish {
+	return protocol.Finish{Groups: []clusterid.GroupID{group}, Txn: r.txn, KeepLocks: true, HasSingleHold: true}
 }
 
 // Abort aborts every attempt so far and releases the locks.

@@ -3,8 +3,8 @@ package commit
 import (
 	"slices"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -27,7 +27,7 @@ func (p *Plan) hasAssignments() bool {
 // maybeAnnounceSingleHold spares later assignments their dependency on this global commit, if another transaction
 // can precede it on one row only. Locks protect its regional rows without a hold, but not its global rows.
 func (m *Machine) maybeAnnounceSingleHold() {
-	holdCount, group := 0, kv.GroupID(0)
+	holdCount, group := 0, clusterid.GroupID(0)
 	for _, participant := range m.plan.Participants {
 		for i := range participant.Prepare.Writes {
 			if participant.Prepare.Writes[i].Kind == protocol.Add {
@@ -46,7 +46,7 @@ func (m *Machine) startAwaitingDependencies() {
 	m.effects.Notice = m.attempts.commitLocalAttempt(m.commitTimestamp)
 	m.effects.Notice.KeepLocks = true
 	// A request reports the commit to its own group.
-	m.effects.Notice.Groups = slices.DeleteFunc(slices.Clone(m.effects.Notice.Groups), func(group kv.GroupID) bool {
+	m.effects.Notice.Groups = slices.DeleteFunc(slices.Clone(m.effects.Notice.Groups), func(group clusterid.GroupID) bool {
 		return slices.ContainsFunc(m.effects.Messages, func(message Message) bool { return message.Group == group })
 	})
 }

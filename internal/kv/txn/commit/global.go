@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -64,11 +64,11 @@ func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
 		m.decision.OldestPrepare = min(m.decision.OldestPrepare, result.Timestamp)
 	}
 	if len(m.decision.Writes) > 0 {
-		m.attempts.AddGroup(kv.GlobalGroup)
+		m.attempts.AddGroup(clusterid.GlobalGroup)
 	}
 	m.decision.IsAligned = m.attempts.alignsCommit
 	m.maybeAnnounceSingleHold()
-	m.sendMessage(Deciding, Message{m.decision, kv.GlobalGroup, kv.GlobalHome})
+	m.sendMessage(Deciding, Message{m.decision, clusterid.GlobalGroup, clusterid.GlobalHome})
 }
 
 func (m *Machine) handleDecision(event *Event) {
@@ -76,7 +76,7 @@ func (m *Machine) handleDecision(event *Event) {
 		// The request may have arrived, so it is never sent again. A fence decides instead (S9).
 		m.interruption = event.Err
 		fence := &protocol.FenceRequest{Txn: m.attempts.txn, Through: m.decision.OldestPrepare}
-		m.sendMessage(Fencing, Message{fence, kv.GlobalGroup, kv.GlobalHome})
+		m.sendMessage(Fencing, Message{fence, clusterid.GlobalGroup, clusterid.GlobalHome})
 		return
 	}
 	refusal := m.findRefusal(event.Results)
@@ -114,7 +114,7 @@ func (m *Machine) handleFence(event *Event) {
 // NotExported they would stay pending for as long as the frontier stalls.
 func (m *Machine) retryFencedAttempt() {
 	m.effects.Notice = m.attempts.AbortForRetry()
-	m.recoverFromRefusal(Refusal{Result{Status: protocol.Expired}, kv.GlobalGroup, kv.GlobalHome})
+	m.recoverFromRefusal(Refusal{Result{Status: protocol.Expired}, clusterid.GlobalGroup, clusterid.GlobalHome})
 }
 
 func (m *Machine) startCommitWait(timestamp hlc.Timestamp) {
@@ -137,6 +137,6 @@ func (m *Machine) leaveToGlobalLog(outcome State) {
 	for _, named := range m.decision.Participants {
 		m.attempts.removeGroup(named.Group)
 	}
-	m.effects.State, m.effects.Refusal = outcome, Refusal{Home: kv.GlobalHome}
+	m.effects.State, m.effects.Refusal = outcome, Refusal{Home: clusterid.GlobalHome}
 	m.effects.Notice = m.attempts.Abort()
 }

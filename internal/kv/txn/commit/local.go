@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -30,17 +30,17 @@ func (m *Machine) startLocalAttempt(now hlc.Timestamp) {
 func (m *Machine) handleValidation(result Result) {
 	if result.Timestamp <= m.attemptStart {
 		result.Status = cmp.Or(result.Status, protocol.NotReady)
-		m.recoverFromRefusal(Refusal{result, kv.GlobalGroup, kv.GlobalHome})
+		m.recoverFromRefusal(Refusal{result, clusterid.GlobalGroup, clusterid.GlobalHome})
 		return
 	}
 	m.validThrough = result.Timestamp
 	invariant.Assert(len(m.plan.Participants) > 0, "a local attempt has a participant")
 	mode := protocol.OnePhase
-	var groups []kv.GroupID
+	var groups []clusterid.GroupID
 	// A one-phase attempt releases its locks when it is applied, whatever its dependencies.
 	hasAssignments := m.plan.hasAssignments()
 	if len(m.plan.Participants) > 1 || hasAssignments {
-		mode, groups = protocol.Parallel, make([]kv.GroupID, len(m.plan.Participants))
+		mode, groups = protocol.Parallel, make([]clusterid.GroupID, len(m.plan.Participants))
 		for i, participant := range m.plan.Participants {
 			groups[i] = participant.Prepare.Group
 		}

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -73,7 +74,7 @@ func (s State) IsFinal() bool { return s >= Committed }
 // Options are fixed for a commit.
 type Options struct {
 	// Region is that of the gateway.
-	Region kv.RegionID
+	Region clusterid.RegionID
 	// IsBulk is set if the writes are staged runs, which only the global log can commit (S15).
 	IsBulk   bool
 	Priority protocol.Priority
@@ -100,15 +101,15 @@ type Result struct {
 // Message is a request for the leader of a group.
 type Message struct {
 	Request protocol.Request
-	Group   kv.GroupID
-	Home    kv.RegionID
+	Group   clusterid.GroupID
+	Home    clusterid.RegionID
 }
 
 // Refusal says which group answered with which status other than OK.
 type Refusal struct {
 	Result
-	Group kv.GroupID
-	Home  kv.RegionID
+	Group clusterid.GroupID
+	Home  clusterid.RegionID
 }
 
 // Effects is what the caller must do after a step. It is valid until the next one.
@@ -119,7 +120,7 @@ type Effects struct {
 	Messages      []Message
 	GlobalReads   []protocol.Read
 	Query         *protocol.QueryRequest
-	QueriedGroups []kv.GroupID
+	QueriedGroups []clusterid.GroupID
 	Timestamp     hlc.Timestamp
 	// Kind is that of the latest attempt.
 	Kind kv.CommitKind
@@ -217,7 +218,7 @@ func (m *Machine) startAttempt(now hlc.Timestamp) {
 }
 
 func (m *Machine) needsGlobalLog() bool {
-	return m.options.IsBulk || len(m.plan.GlobalWrites) > 0 || m.attempts.HasLocksIn(kv.GlobalGroup) ||
+	return m.options.IsBulk || len(m.plan.GlobalWrites) > 0 || m.attempts.HasLocksIn(clusterid.GlobalGroup) ||
 		slices.ContainsFunc(m.plan.Participants, m.isRemote)
 }
 

@@ -1,8 +1,8 @@
 package commit
 
 import (
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -24,7 +24,7 @@ type Plan struct {
 type Participant struct {
 	// Prepare has Group, Reads and Writes. The Machine fills in the rest.
 	Prepare protocol.PrepareRequest
-	Home    kv.RegionID
+	Home    clusterid.RegionID
 	// IsExported is set if a global commit must wait until the prepare would survive the loss of Home (X2).
 	IsExported bool
 	// LoggedAttempts, unless empty, lists the attempts in which statements have already logged the whole part.
@@ -39,7 +39,7 @@ type Participant struct {
 }
 
 // FindParticipant returns the participant in group, or nil.
-func (p *Plan) FindParticipant(group kv.GroupID) *Participant {
+func (p *Plan) FindParticipant(group clusterid.GroupID) *Participant {
 	for _, participant := range p.Participants {
 		if participant.Prepare.Group == group {
 			return participant

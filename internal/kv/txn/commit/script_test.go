@@ -11,9 +11,10 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvrow"
 )
 
 // TestScripts runs testdata/. Times are milliseconds. Group 1 is the global group, groups 2 and 3 are in
@@ -62,7 +63,7 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		s.attempts.Reset(protocol.TxnID{Gateway: 1, Start: 1})
 		s.deltas = nil
 		for _, group := range parseNumbers(t, data, "locked") {
-			s.attempts.AddGroup(kv.GroupID(group))
+			s.attempts.AddGroup(clusterid.GroupID(group))
 		}
 		s.machine.Start(&s.attempts, Options{Region: 1, IsBulk: data.HasArg("bulk")})
 		return ""
@@ -80,7 +81,7 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 
 func (s *script) logDelta(t *testing.T, data *datadriven.TestData) string {
 	delta := loggedDelta{timestamp: parseTime(t, data, "at")}
-	delta.Group = kv.GroupID(parseNumbers(t, data, "group")[0])
+	delta.Group = clusterid.GroupID(parseNumbers(t, data, "group")[0])
 	s.attempts.AddGroup(delta.Group)
 	delta.Attempt = s.attempts.StartGlobalAttempt()
 	s.deltas = append(s.deltas, delta)
@@ -89,14 +90,14 @@ func (s *script) logDelta(t *testing.T, data *datadriven.TestData) string {
 
 func (s *script) buildPlan(t *testing.T, data *datadriven.TestData) (plan Plan) {
 	for _, group := range parseNumbers(t, data, "groups") {
-		participant := &Participant{Home: kv.RegionID(group / 2), IsLeaderReachable: !data.HasArg("unreachable")}
-		participant.Prepare.Group = kv.GroupID(group)
+		participant := &Participant{Home: clusterid.RegionID(group / 2), IsLeaderReachable: !data.HasArg("unreachable")}
+		participant.Prepare.Group = clusterid.GroupID(group)
 		if slices.Contains(parseNumbers(t, data, "assigns"), group) {
-			delta := kv.NewRow(nil).AppendAssignment(1, nil)
+			delta := kvrow.NewRow(nil).AppendAssignment(1, nil)
 			participant.Prepare.Writes = []protocol.Write{{Kind: protocol.Add, Value: delta}}
 		}
 		for _, delta := range s.deltas {
-			if delta.Group == kv.GroupID(group) && s.attempts.CanCommit(delta.Attempt) {
+			if delta.Group == clusterid.GroupID(group) && s.attempts.CanCommit(delta.Attempt) {
 				participant.LoggedAttempts = []protocol.Participant{delta.Participant}
 				participant.OldestLoggedAt = delta.timestamp
 			}

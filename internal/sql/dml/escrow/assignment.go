@@ -1,7 +1,7 @@
 package escrow
 
 import (
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -16,7 +16,7 @@ func (e *update) buildAssignments(s *exec.State, buffers *requestBuffers) bool {
 	if len(e.assignments) == 0 {
 		return true
 	}
-	buffers.assigned, buffers.assignedValues = kv.NewRow(buffers.assigned), buffers.assignedValues[:0]
+	buffers.assigned, buffers.assignedValues = kvrow.NewRow(buffers.assigned), buffers.assignedValues[:0]
 	for _, a := range e.assignments {
 		column := e.table.getColumn(a.Ordinal)
 		value, err := a.Value.Eval(s)
@@ -37,7 +37,7 @@ func (e *update) buildAssignments(s *exec.State, buffers *requestBuffers) bool {
 		}
 	}
 	increments := buffers.request.Delta
-	buffers.request.Delta = kv.CombineDeltas(buffers.spare, increments, buffers.assigned)
+	buffers.request.Delta = kvrow.CombineDeltas(buffers.spare, increments, buffers.assigned)
 	buffers.spare = increments
 	return len(buffers.assigned) <= maxAssignedBytes
 }

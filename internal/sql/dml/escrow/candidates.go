@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
@@ -128,7 +128,7 @@ func (e *update) queueRemoteCandidates(s *exec.State, w Writer, candidates *cand
 	for i := range candidates.rowCount {
 		e.loadCandidate(s, candidates, i)
 		isBuilt := e.buildRequest(s, w, e.table.getSlots(s, e.firstSlot), buffers)
-		if isBuilt && kv.GetPartition(buffers.request.Key).Home != s.LocalRegion {
+		if isBuilt && kvkey.GetPartition(buffers.request.Key).Home != s.LocalRegion {
 			s.Txn.QueueAdd(&buffers.request)
 		}
 	}
@@ -143,7 +143,7 @@ func (e *update) collectCandidates(s *exec.State, buffers *candidateBuffers) err
 		if !hasKey || buffers.rowCount > maxRows {
 			return errNeedsExclusiveLocks
 		}
-		if kv.GetPartition(request.Key).Home != s.LocalRegion {
+		if kvkey.GetPartition(request.Key).Home != s.LocalRegion {
 			buffers.remoteCount++
 		}
 		for _, slot := range e.candidates.slots {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -15,7 +16,7 @@ type requestBuffers struct {
 	terms   []kv.Term
 	// The rest is used by assignments.
 	assignedValues         []types.Value
-	field, assigned, spare kv.Row
+	field, assigned, spare kvrow.Row
 }
 
 func (e *update) assignKey(s *exec.State, row []types.Value) (err error) {
@@ -59,7 +60,7 @@ func (e *update) buildComparison(c *calculator, buffers *requestBuffers, source 
 func (e *update) buildChanges(s *exec.State, buffers *requestBuffers) bool {
 	c := calculator{state: s, variableCount: len(e.ordinals)}
 	request := &buffers.request
-	request.Delta = kv.NewRow(request.Delta)
+	request.Delta = kvrow.NewRow(request.Delta)
 	request.Constraints, request.Thresholds = request.Constraints[:0], request.Thresholds[:0]
 	for _, threshold := range e.thresholds {
 		request.Thresholds = append(request.Thresholds, e.buildComparison(&c, buffers, threshold))

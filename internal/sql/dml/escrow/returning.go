@@ -3,7 +3,7 @@ package escrow
 import (
 	"slices"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
@@ -35,7 +35,7 @@ func (p *Plan) compileReturningAtCommit(
 }
 
 // deferReturning leaves the statement's result row to its session. The commit stores the row in committed.
-func (e *update) deferReturning(s *exec.State, key []byte, committed *kv.Row) {
+func (e *update) deferReturning(s *exec.State, key []byte, committed *kvrow.Row) {
 	key = slices.Clone(key)
 	s.GetCommittedRow = func() ([]types.Value, error) {
 		row := make([]types.Value, e.table.Layout.Width)

@@ -6,6 +6,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
@@ -75,15 +77,15 @@ func (e *update) buildRequest(s *exec.State, w Writer, row []types.Value, buffer
 		if !s.AcceptsCommittedRow {
 			return false
 		}
-		buffers.request.CommittedRow = new(kv.Row)
+		buffers.request.CommittedRow = new(kvrow.Row)
 	}
 	hasKey := e.buildKey(s, row, &buffers.request)
 	if !hasKey || w.HasWritten(row) || !s.Txn.PrefersEscrow(buffers.request.Key, len(e.increments) > 0) {
 		return false
 	}
 	buffers.request.ReadColumns = 0
-	if e.decoder != nil && kv.GetPartition(buffers.request.Key).Home != s.LocalRegion {
-		buffers.request.ReadColumns = e.decoder.Columns | kv.Existence
+	if e.decoder != nil && kvkey.GetPartition(buffers.request.Key).Home != s.LocalRegion {
+		buffers.request.ReadColumns = e.decoder.Columns | kvrow.Existence
 	}
 	hasGuards := e.buildGuards(s, buffers)
 	hasChanges := e.buildChanges(s, buffers)
@@ -116,7 +118,7 @@ func (e *update) findViolation(s *exec.State, w Writer, request *kv.Escrow, row 
 func readMatchingRow(
 	s *exec.State, decoder *table.Decoder, options kv.ReadOptions, key []byte, row []types.Value, filters []exec.Expr,
 ) (bool, error) {
-	stored := make([]kv.Row, 1)
+	stored := make([]kvrow.Row, 1)
 	options.Columns = decoder.Columns
 	if err := s.Txn.Get(s.Ctx, [][]byte{key}, options, stored); err != nil || stored[0] == nil {
 		return false, err
@@ -126,7 +128,7 @@ func readMatchingRow(
 
 // decodeMatchingRow decodes stored into row, and reports whether it passes filters.
 func decodeMatchingRow(
-	s *exec.State, decoder *table.Decoder, key []byte, stored kv.Row, row []types.Value, filters []exec.Expr,
+	s *exec.State, decoder *table.Decoder, key []byte, stored kvrow.Row, row []types.Value, filters []exec.Expr,
 ) (bool, error) {
 	key = slices.Clone(key) // Decoded values may alias it.
 	if err := decoder.Decode(key, stored, row); err != nil {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/tools/workload/client"
@@ -62,7 +62,9 @@ func TestCheckComparesStockWithACommitThatLandsBetweenItsScans(t *testing.T) {
 func TestChecksThatOverlapACrossRegionCommitPass(t *testing.T) {
 	const checkCount, checkInterval, skew = 16, 50 * time.Millisecond, 240 * time.Millisecond
 	options := servertest.Options{NodesPerRegion: 1, RoundTrip: 240 * time.Millisecond, MaxClockOffset: 500 * time.Millisecond,
-		Configure: func(id kv.NodeID, config *server.Config) { config.Clock.SetSkew([]time.Duration{0, skew, -skew}[id-1]) }}
+		Configure: func(id clusterid.NodeID, config *server.Config) {
+			config.Clock.SetSkew([]time.Duration{0, skew, -skew}[id-1])
+		}}
 	runWithShop(t, options, func(s *testShop) {
 		commit := s.beginOrder(insertOrder+takeUnit, orderUnknown)
 		var checks sync.WaitGroup

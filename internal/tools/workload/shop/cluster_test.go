@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/kv"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/tools/workload/client"
@@ -217,7 +217,7 @@ func TestFlashSaleAndRepricingComplete(t *testing.T) {
 // The delays put the kill into the preload, the staging, the announcement and the commit entry.
 func TestS15RepricingIsAtomicWhenTheGlobalLeaderIsKilled(t *testing.T) {
 	options := servertest.Options{Regions: []string{"us-east", "us-west", "ap-northeast"}}
-	options.Configure = func(_ kv.NodeID, config *server.Config) { config.TransactionMemoryBytes = 16 << 10 }
+	options.Configure = func(_ clusterid.NodeID, config *server.Config) { config.TransactionMemoryBytes = 16 << 10 }
 	runWithShop(t, options, func(s *testShop) {
 		for delay := 50 * time.Millisecond; delay < 700*time.Millisecond; delay += 160 * time.Millisecond {
 			halfway := make(chan struct{})

@@ -1,4 +1,4 @@
-package kv
+package kvkey
 
 import (
 	"encoding/binary"

@@ -1,10 +1,12 @@
-package kv
+package kvkey
 
 import (
 	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
+
+	"regionsql/internal/clusterid"
 )
 
 func TestIndexMapKeepsTheFirstValueOfEachPrefixUnderConcurrentAdditions(t *testing.T) {
@@ -16,7 +18,7 @@ func TestIndexMapKeepsTheFirstValueOfEachPrefixUnderConcurrentAdditions(t *testi
 		writers.Go(func() {
 			random := rand.New(rand.NewPCG(1, 0))
 			for range 2000 {
-				key := AppendIndexPrefix(nil, Partition{Home: RegionID(random.IntN(3))}, random.Uint32N(100), random.Uint32N(5))
+				key := AppendIndexPrefix(nil, Partition{Home: clusterid.RegionID(random.IntN(3))}, random.Uint32N(100), random.Uint32N(5))
 				earlier := indexes.Find(key)
 				stored := indexes.Add(append(key, byte(i)), new(int))
 				if earlier != nil && earlier != stored || indexes.Find(key) != stored {

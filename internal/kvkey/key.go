@@ -1,4 +1,5 @@
-package kv
+// Package kvkey defines the layout of keys, and spans of them.
+package kvkey
 
 import (
 	"bytes"
@@ -6,38 +7,20 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-)
-
-// NodeID identifies a node. Zero means none.
-type NodeID uint32
-
-// GroupID identifies a Raft group. Zero means none.
-type GroupID uint32
-
-// GlobalGroup is the group that holds every key homed in GlobalHome.
-const GlobalGroup GroupID = 1
-
-// RegionID is a region's 1-based position in the cluster's region list.
-type RegionID uint8
-
-const (
-	// GlobalHome is the home of the rows of global tables.
-	GlobalHome RegionID = 0
-	// PrimaryRegion is the default home of tables and the preferred home of the global leader.
-	PrimaryRegion RegionID = 1
+	"regionsql/internal/clusterid"
 )
 
 // Partition is a home with its replication setting. A group holds keys of one partition only.
 type Partition struct {
-	Home RegionID
+	Home clusterid.RegionID
 	// Class is the read_replicas count of a regional partition.
 	Class uint8
 }
 
 // The two partitions of the global group.
 var (
-	LeasedGlobal   = Partition{GlobalHome, 0}
-	UnleasedGlobal = Partition{GlobalHome, 1}
+	LeasedGlobal   = Partition{clusterid.GlobalHome, 0}
+	UnleasedGlobal = Partition{clusterid.GlobalHome, 1}
 )
 
 // A key is laid out as
@@ -73,11 +56,22 @@ func AppendIndexPrefix(buffer []byte, partition Partition, keyspace, index uint3
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, keyspace), index)
 }
 
+// IndexID identifies an index in all partitions.
+type IndexID uint64
+
+// GetIndexID returns the index of key.
+func GetIndexID(key []byte) IndexID {
+	return IndexID(binary.BigEndian.Uint64(key[IndexPrefixLength-8 : IndexPrefixLength]))
+}
+
+// IsInternal reports whether the index holds the cluster's own rows.
+func (id IndexID) IsInternal() bool { return uint32(id>>32) < FirstUserKeyspace }
+
 // GetPartition returns the partition of a key or a routing key.
-func GetPartition(key []byte) Partition { return Partition{RegionID(key[0]), key[1]} }
+func GetPartition(key []byte) Partition { return Partition{clusterid.RegionID(key[0]), key[1]} }
 
 // SetHome overwrites the home of key.
-func SetHome(key []byte, home RegionID) { key[0] = byte(home) }
+func SetHome(key []byte, home clusterid.RegionID) { key[0] = byte(home) }
 
 // RoutingSpan returns the span of all routing keys of p.
 func (p Partition) RoutingSpan() Span {

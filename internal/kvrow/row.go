@@ -1,4 +1,5 @@
-package kv
+// Package kvrow encodes rows and deltas as sequences of numbered fields, independently of SQL types.
+package kvrow
 
 import (
 	"bytes"
