@@ -73,5 +73,5 @@ func runDemo(command *cobra.Command, mix *mixFlags, cluster *localcluster.Cluste
 		return err
 	}
 	fmt.Fprintln(command.OutOrStdout())
-	return errors.Join(err, checkShop(command, target, logDirectory))
+	return errors.Join(err, checkShop(command, target, logDirectory, nil))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -210,16 +211,37 @@ func newRepriceRunCommand(flags *workloadFlags) *cobra.Command {
 }
 
 func newShopCheckCommand(flags *workloadFlags) *cobra.Command {
+	var recoveries map[string]string
 	command := flags.newCommand("shop", "Verify that every acknowledged order is stored and that the stock adds up",
 		func(command *cobra.Command, target *client.Target) error {
-			return checkShop(command, target, flags.getLogDirectory())
+			keptThrough, err := parseKeptThrough(target, recoveries)
+			if err != nil {
+				return err
+			}
+			return checkShop(command, target, flags.getLogDirectory(), keptThrough)
 		})
 	command.Aliases = shopVariants
+	command.Flags().StringToStringVar(&recoveries, "kept-through", nil,
+		"REGION=TIME, as printed by region recover; that region's later local orders may be missing")
 	return command
 }
 
-func checkShop(command *cobra.Command, target *client.Target, logDirectory string) error {
-	result, err := shop.Check(command.Context(), target, logDirectory, command.ErrOrStderr())
+func parseKeptThrough(target *client.Target, recoveries map[string]string) (map[string]time.Time, error) {
+	keptThrough := map[string]time.Time{}
+	for region, text := range recoveries {
+		if !slices.Contains(target.Regions, region) {
+			return nil, fmt.Errorf("--kept-through: region %q is not one of %q", region, target.Regions)
+		}
+		var err error
+		if keptThrough[region], err = time.Parse(time.RFC3339, text); err != nil {
+			return nil, fmt.Errorf("--kept-through: %w", err)
+		}
+	}
+	return keptThrough, nil
+}
+
+func checkShop(command *cobra.Command, target *client.Target, logDirectory string, keptThrough map[string]time.Time) error {
+	result, err := shop.CheckAfterRecovery(command.Context(), target, logDirectory, command.ErrOrStderr(), keptThrough)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@
 | [Figures from before 0.3.0](figures-before-0.3.0.md) | All runs of rates, hot rows, faults and bursts, beside release 0.2.0 |
 | [Acceptance tests of region loss](region-loss-acceptance.md) | What the strict seeds and the shop on real processes found |
 | [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
+| [The whole peak on separate machines](peak.md) | 25,000 checkouts a second with TLS, export and order history, and its bursts and faults |
 
 ## Tests and reviews
 

@@ -66,7 +66,7 @@ type Row struct {
 	P99Objective   Milliseconds `json:"p99_objective_ms,omitempty"`
 	IsObjectiveMet bool         `json:"objective_met"`
 	// Timeline has one summary for each TimelineInterval, by scheduled start.
-	Timeline []Summary `json:"-"`
+	Timeline []Summary `json:"timeline"`
 }
 
 // Event marks an instant of the run, such as a fault.

@@ -41,6 +41,9 @@ func (r *CheckResult) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Order logs: %d, with %d acknowledged orders, %d rejected and %d of unknown outcome\n",
 		r.OrderLogCount, r.AcknowledgedCount, r.RejectedCount, r.UnknownCount)
 	fmt.Fprintf(w, "Database: %d orders, %d stock rows\n", r.StoredOrderCount, r.StockRowCount)
+	if r.DiscardedOrderCount > 0 {
+		fmt.Fprintf(w, "A recovery discarded %d acknowledged orders, which are excepted below\n", r.DiscardedOrderCount)
+	}
 	switch {
 	case len(r.Violations) > 0:
 		fmt.Fprintln(w, "Checks: FAILED")

@@ -146,7 +146,7 @@ func (r *run) prepareFlashSale(ctx context.Context) (*flashSaleRun, error) {
 }
 
 func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err error) {
-	rate := s.Rate
+	rate := s.Rate / float64(s.config.ShardCount)
 	if s.isMultiRegion() {
 		rate *= getRegionShare(s.target, driver.index) / (1 - getRegionShare(s.target, s.homeIndex))
 	}

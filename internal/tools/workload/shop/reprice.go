@@ -134,7 +134,7 @@ func (r *run) prepareRepricing(ctx context.Context) (reprice func(), err error) 
 			i := random.IntN(len(differences))
 			r.execute(series, driver.readPool, scheduled, func(conn *client.Conn) error { return r.probeBatch(conn, i, differences[i]) })
 		})
-		if driver.name == cmp.Or(repricing.Region, r.target.PrimaryRegion) {
+		if driver.name == cmp.Or(repricing.Region, r.target.PrimaryRegion) && r.config.ShardIndex == 0 {
 			pool, err := driver.openPool(ctx, repricing.countConnections(), repriceSQL, repriceCategorySQL)
 			if err != nil {
 				return nil, err
