@@ -43,8 +43,8 @@ type Clock struct {
 	suspect          atomic.Bool                 // set whenever Check may fail; written under mutex
 	bounds           atomic.Pointer[clockBounds] // never nil; written under mutex
 	needsTightBounds atomic.Bool
-	// wasAnchored is never cleared. isBehindQuorum is set after a step back that only a minority has confirmed.
-	wasAnchored, isBehindQuorum atomic.Bool
+	// wasQuorumVerified is never cleared. isBehindQuorum is set after a step back that only a minority has confirmed.
+	wasQuorumVerified, isBehindQuorum atomic.Bool
 
 	mutex   sync.Mutex
 	state   state

@@ -78,8 +78,8 @@ type Measurement struct {
 	Physical Timestamp
 	Trusted  bool
 	Spread   Spread
-	// IsAnchored is the peer's IsAnchored.
-	IsAnchored bool
+	// IsQuorumVerified is the peer's IsQuorumVerified.
+	IsQuorumVerified bool
 }
 
 // Check returns a 58R01 error while this node must not serve (S2). Call it after taking the
@@ -196,9 +196,9 @@ func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 	if sent < c.stepTime {
 		return
 	}
-	if measurement.Trusted && measurement.IsAnchored && c.state == stateTrusted &&
+	if measurement.Trusted && measurement.IsQuorumVerified && c.state == stateTrusted &&
 		next.base.Sub(c.stepBase) <= c.maxOffset {
-		c.MarkAnchored()
+		c.MarkQuorumVerified()
 	}
 	if previous, found := c.samples[peer]; found && previous.supersedes(next) {
 		previous.spread = next.spread

@@ -11,8 +11,8 @@ import (
 // MaxReceiptResultBytes bounds Receipt.Result. A larger one is not logged.
 const MaxReceiptResultBytes = 1 << 10
 
-// ErrForwardFenced fails a commit with a Receipt that its group no longer accepts. Nothing has committed.
-var ErrForwardFenced = errors.New("kv: the forwarded statement must be sent again")
+// ErrReceiptRefused fails a commit with a Receipt that its group no longer accepts. Nothing has committed.
+var ErrReceiptRefused = errors.New("kv: the forwarded statement must be sent again")
 
 // ForwardID identifies one attempt to forward a write, by its gateway and a reading of that node's clock.
 type ForwardID struct {

@@ -68,8 +68,8 @@ type Store interface {
 }
 
 // ForwardHandler executes a statement that another gateway shipped here. It commits only with a Receipt for origin.
-// isFenced stands for ErrForwardFenced.
-type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) (response []byte, isFenced bool)
+// isReceiptRefused stands for ErrReceiptRefused.
+type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) (response []byte, isReceiptRefused bool)
 
 // Session runs one transaction at a time, from one goroutine at a time. After a 40001 or 40P01, a
 // transaction that begins with the same statement counts as the retry: it keeps its age, and does not starve.
@@ -139,7 +139,7 @@ type StatementOptions struct {
 	// replicas, which would falsify a timestamp that the client takes for that of all its reads.
 	ForbidsOlderSnapshot bool
 	// RequiresConfirmedClock makes reads after the schema read ignore MaxStaleness while a restarted node can expect
-	// the global log to resume, or has no anchored clock (S24). Logins leave it unset, because a recovery needs them.
+	// the global log to resume, or has no quorum-verified clock (S24). Logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool
 	// ChecksSchemaUse promises a call of Txn.CheckSchemaUse after this statement and each later one, and needs a
 	// SchemaUser. A RefreshedSnapshot may then defer its move although the schema has changed.

@@ -58,7 +58,7 @@ func (s *Service) describeSources(ctx context.Context, plan *RegionPlan) (source
 }
 
 // selectLeadersOrCopies returns all copies during an election, or if only other nodes reach the leader of group.
-func (nodes survey) selectLeadersOrCopies(group clusterid.GroupID) survey {
+func (nodes nodeStates) selectLeadersOrCopies(group clusterid.GroupID) nodeStates {
 	if leaders := nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].IsLeader }); len(leaders) > 0 {
 		return leaders
 	}
@@ -71,7 +71,7 @@ func (s *Service) finishSurvivingAttempts(ctx context.Context, plan *RegionPlan)
 	for _, group := range plan.survivingGroups {
 		if node := plan.nodes.findBestReplica(group); node != nil {
 			calls.Go(func() error {
-				return s.callNodes(ctx, survey{node}, request{Step: stepFinishAttempts, Group: group, Commits: plan.commits})
+				return s.callNodes(ctx, nodeStates{node}, request{Step: stepFinishAttempts, Group: group, Commits: plan.commits})
 			})
 		}
 	}

@@ -66,8 +66,8 @@ func TestConcurrentRecoveriesLoseNothing(t *testing.T) {
 	}
 }
 
-func mergeGlobalFence(cluster *servertest.Cluster, fenceTime, lineage hlc.Timestamp, nodes ...clusterid.NodeID) {
-	fence := topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(fenceTime), Time: fenceTime, Lineage: lineage}
+func mergeGlobalFence(cluster *servertest.Cluster, fenceTime, clusterEpoch hlc.Timestamp, nodes ...clusterid.NodeID) {
+	fence := topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(fenceTime), Time: fenceTime, ClusterEpoch: clusterEpoch}
 	if fence.IsLifted() {
 		fence.Version++
 	}

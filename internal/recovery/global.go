@@ -21,18 +21,18 @@ type globalRecords struct {
 	Group topology.Group
 }
 
-// selectNewestLineage omits the nodes that a completed recovery of the global group has excluded.
-func (nodes survey) selectNewestLineage() survey {
+// selectNewestClusterEpoch omits the nodes that a completed recovery of the global group has excluded.
+func (nodes nodeStates) selectNewestClusterEpoch() nodeStates {
 	var newest hlc.Timestamp
 	for _, node := range nodes {
-		newest = max(newest, node.Global.Fence.Lineage)
+		newest = max(newest, node.Global.Fence.ClusterEpoch)
 	}
 	// A node with the fence of the completed attempt has missed only its last step. So has one with the fence of a
 	// later attempt, which did not know of the completion.
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Global.Fence.Time >= newest })
 }
 
-func (nodes survey) findNewestRecords() globalRecords {
+func (nodes nodeStates) findNewestRecords() globalRecords {
 	return slices.MaxFunc(nodes, func(a, b *nodeState) int {
 		return cmp.Compare(a.Global.Fence.Version, b.Global.Fence.Version)
 	}).Global
@@ -69,19 +69,19 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 	if err := s.startGlobalLog(ctx, plan, records); err != nil {
 		return err
 	}
-	records.Fence.Lineage = records.Fence.Time
+	records.Fence.ClusterEpoch = records.Fence.Time
 	records.Fence.Version++
 	records.Group.Version = records.Fence.Version
 	records.Group.Voters = placement.ChooseGlobalVoters(s.Registry.Get(), plan.Node, nodes.listIDs())
 	return s.liftGlobalFence(ctx, nodes, records)
 }
 
-func (s *Service) callGlobalStep(ctx context.Context, nodes survey, performed step, records globalRecords) error {
+func (s *Service) callGlobalStep(ctx context.Context, nodes nodeStates, performed step, records globalRecords) error {
 	return s.callNodes(ctx, nodes, request{Step: performed, Group: clusterid.GlobalGroup, Global: records})
 }
 
 // waitForFence returns once each of nodes has fence on its disk.
-func (s *Service) waitForFence(ctx context.Context, nodes survey, fence topology.GroupFence) error {
+func (s *Service) waitForFence(ctx context.Context, nodes nodeStates, fence topology.GroupFence) error {
 	return s.refreshUntil(ctx, nodes, func(node *nodeState) bool { return node.Global.Fence == fence })
 }
 
@@ -95,7 +95,7 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 	}
 	destroyed, running := plan.listDestroyedGroups(view)
 	start.LostGroups, start.Topology = destroyed, codec.Append(nil, view.Merge(s.PlanFences(view, running)...))
-	if err := s.callNodes(ctx, survey{source}, start); err != nil {
+	if err := s.callNodes(ctx, nodeStates{source}, start); err != nil {
 		return err
 	}
 	if replica := source.Replicas[clusterid.GlobalGroup]; replica.Flushed <= replica.Closed {
@@ -107,7 +107,7 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 }
 
 // liftGlobalFence returns once the voters have joined, so that the group survives the loss of its source.
-func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records globalRecords) error {
+func (s *Service) liftGlobalFence(ctx context.Context, nodes nodeStates, records globalRecords) error {
 	fenced := nodes.selectNodes(func(node *nodeState) bool { return !node.Global.Fence.IsLifted() })
 	if len(fenced) == 0 {
 		return nil
@@ -138,7 +138,7 @@ func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records glo
 
 // mergeTopologies returns the newest records of nodes. A node saves each record at once, so it can have some whose log
 // entries are lost, and run their groups.
-func (s *Service) mergeTopologies(ctx context.Context, nodes survey) (*topology.Topology, error) {
+func (s *Service) mergeTopologies(ctx context.Context, nodes nodeStates) (*topology.Topology, error) {
 	merged := s.Registry.Get()
 	for _, node := range nodes {
 		var view topology.Topology

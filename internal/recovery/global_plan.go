@@ -27,13 +27,13 @@ type GlobalPlan struct {
 	// DoubtfulRegions have both reachable and excluded nodes, and writes for which the latter may have used lost entries.
 	DoubtfulRegions []clusterid.RegionID
 
-	nodes            survey
+	nodes            nodeStates
 	destroyedRegions []clusterid.RegionID
 }
 
 // PlanGlobal changes nothing.
 func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []clusterid.RegionID) (*GlobalPlan, error) {
-	nodes, lost, err := s.surveyUntilLed(ctx, []clusterid.GroupID{clusterid.GlobalGroup})
+	nodes, lost, err := s.collectStatesUntilLed(ctx, []clusterid.GroupID{clusterid.GlobalGroup})
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, ru
 }
 
 // findLastWrite returns a timestamp at or above every write in the surviving logs of region.
-func (nodes survey) findLastWrite(view *topology.Topology, region clusterid.RegionID) (last hlc.Timestamp) {
+func (nodes nodeStates) findLastWrite(view *topology.Topology, region clusterid.RegionID) (last hlc.Timestamp) {
 	for _, group := range listGroups(view, region, false) {
 		if !nodes.hasLeader(group, hlc.MaxTimestamp) && nodes.hasUnappliedEntries(group) {
 			return hlc.MaxTimestamp
@@ -96,7 +96,7 @@ func (nodes survey) findLastWrite(view *topology.Topology, region clusterid.Regi
 }
 
 // hasUnappliedEntries reports whether a voter or a witness of group has an entry that no replica has applied.
-func (nodes survey) hasUnappliedEntries(group clusterid.GroupID) bool {
+func (nodes nodeStates) hasUnappliedEntries(group clusterid.GroupID) bool {
 	var lastIndex, appliedIndex uint64
 	for _, node := range nodes {
 		lastIndex = max(lastIndex, node.Replicas[group].LastIndex, node.Logs[group].GetLastRange().LastIndex)

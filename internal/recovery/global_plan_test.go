@@ -8,7 +8,7 @@ import (
 )
 
 func TestS21RestartedReplicaWithFurtherRowsIsTheSource(t *testing.T) {
-	var nodes survey
+	var nodes nodeStates
 	for i, rows := range []host.RowState{{AppliedIndex: 9, LoggedThrough: 10}, {AppliedIndex: 8, LoggedThrough: 20}} {
 		nodes = append(nodes, &nodeState{ID: clusterid.NodeID(i + 1), Replicas: map[clusterid.GroupID]replicaState{clusterid.GlobalGroup: {RowState: rows}}})
 	}

@@ -136,8 +136,8 @@ func TestS21VotersNeverResumeTheOldLog(t *testing.T) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, createPrices)
 		now := cluster.GetServer(1).Placement().Host.Clock.Now()
-		for version, lineage := range []hlc.Timestamp{0, now} {
-			fence := &topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(version), Time: now, Lineage: lineage}
+		for version, clusterEpoch := range []hlc.Timestamp{0, now} {
+			fence := &topology.GroupFence{Group: clusterid.GlobalGroup, Version: uint64(version), Time: now, ClusterEpoch: clusterEpoch}
 			for _, node := range cluster.ListNodes() {
 				cluster.GetServer(node).Placement().Registry.Merge(fence)
 			}

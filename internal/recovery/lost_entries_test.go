@@ -31,7 +31,7 @@ func loseGlobalEntries(t *testing.T, cluster *servertest.Cluster, statements ...
 // stopGlobalReplica uses a fence without a Time, which does not separate node from the others.
 func stopGlobalReplica(cluster *servertest.Cluster, node clusterid.NodeID) (resume func()) {
 	registry := cluster.GetServer(node).Placement().Registry
-	registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, Lineage: 1})
+	registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, ClusterEpoch: 1})
 	return func() { registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 2}) }
 }
 

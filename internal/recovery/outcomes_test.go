@@ -63,7 +63,7 @@ func TestS20KnownCommitAboveTheRecoveryTimestampAborts(t *testing.T) {
 }
 
 func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
-	var nodes survey
+	var nodes nodeStates
 	for i, log := range []replication.LogState{{LastTerm: 2, LeaderTerm: 2}, {LeaderTerm: 3}, {LastTerm: 3}} {
 		nodes = append(nodes,
 			&nodeState{ID: clusterid.NodeID(i + 1), Replicas: map[clusterid.GroupID]replicaState{2: {LogState: log}}})

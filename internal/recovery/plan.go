@@ -50,7 +50,7 @@ type RegionPlan struct {
 	groups []clusterid.GroupID
 	// survivingGroups are the other groups of the region that had a leader.
 	survivingGroups []clusterid.GroupID
-	nodes           survey
+	nodes           nodeStates
 	// view and required are those from which Timestamp was chosen.
 	view     *topology.Topology
 	required hlc.Timestamp
@@ -74,7 +74,7 @@ func (s *Service) PlanRegion(ctx context.Context, region clusterid.RegionID, isW
 	for _, home := range s.Registry.Get().ListRegions() {
 		unfenced = append(unfenced, listGroups(s.Registry.Get(), home, false)...)
 	}
-	nodes, leaderless, err := s.surveyUntilLed(ctx, unfenced)
+	nodes, leaderless, err := s.collectStatesUntilLed(ctx, unfenced)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (s *Service) getExportState(region clusterid.RegionID) exportState {
 	return newExportState(s.Host.GetExports(), s.Registry.Get(), region)
 }
 
-func (s *Service) planSources(region clusterid.RegionID, nodes survey, leaderless []clusterid.GroupID, isWholeRegion bool) *RegionPlan {
+func (s *Service) planSources(region clusterid.RegionID, nodes nodeStates, leaderless []clusterid.GroupID, isWholeRegion bool) *RegionPlan {
 	export := s.getExportState(region)
 	view := export.view
 	plan := &RegionPlan{Region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}

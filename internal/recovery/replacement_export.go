@@ -24,7 +24,7 @@ func (s *Service) waitForExport(
 	}
 	for {
 		view := s.Registry.Get()
-		nodes := s.surveyNodes(ctx, slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
+		nodes := s.collectNodeStates(ctx, slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
 			return node.Region == plan.Region || plan.isUnreachable(node.ID)
 		}))
 		pending = slices.DeleteFunc(pending, func(id clusterid.GroupID) bool { return nodes.isExported(view, view.Groups[id], filledAt) })
@@ -46,7 +46,7 @@ func (s *Service) waitForExport(
 
 // isExported reports whether nodes can replay group through timestamp, and have its witnesses in as many regions as its
 // home enforces, or else in all that have one.
-func (nodes survey) isExported(view *topology.Topology, group *topology.Group, timestamp hlc.Timestamp) bool {
+func (nodes nodeStates) isExported(view *topology.Topology, group *topology.Group, timestamp hlc.Timestamp) bool {
 	listedRegions, syncedRegions := map[clusterid.RegionID]bool{}, map[clusterid.RegionID]bool{}
 	for _, witness := range group.Witnesses {
 		listedRegions[view.Nodes[witness].Region] = true

@@ -1,7 +1,7 @@
 // Package recovery rebuilds groups that have lost their quorum. It acts only on an operator's command.
 // docs/recovery-design.md has the design.
 //
-// The node that receives the command surveys all nodes (survey.go) and drives the steps, which the other nodes
+// The node that receives the command collects the states of all nodes (node_states.go) and drives the steps, which the other nodes
 // perform (service.go). It keeps no state of its own, so the command can be repeated on any node.
 //
 // For a region, PlanRegion chooses one timestamp (timestamp.go) and a checkpoint and log for each group (source.go).

@@ -57,11 +57,11 @@ type logSegment struct {
 }
 
 func (node *nodeState) getWitnessedClosed(group clusterid.GroupID) hlc.Timestamp {
-	return survey{node}.findWitnessedClosed(group)
+	return nodeStates{node}.findWitnessedClosed(group)
 }
 
 // findClosedAt returns the highest timestamp that a witness shows to be closed by the entries through lastIndex.
-func (nodes survey) findClosedAt(group clusterid.GroupID, lastIndex uint64) (closed hlc.Timestamp) {
+func (nodes nodeStates) findClosedAt(group clusterid.GroupID, lastIndex uint64) (closed hlc.Timestamp) {
 	for _, node := range nodes {
 		for _, entries := range node.Logs[group].Ranges {
 			if entries.LastIndex <= lastIndex {
@@ -73,12 +73,12 @@ func (nodes survey) findClosedAt(group clusterid.GroupID, lastIndex uint64) (clo
 }
 
 // findWitnessedClosed returns the closed timestamp of the best witness of group, or zero.
-func (nodes survey) findWitnessedClosed(group clusterid.GroupID) hlc.Timestamp {
+func (nodes nodeStates) findWitnessedClosed(group clusterid.GroupID) hlc.Timestamp {
 	return nodes.findClosedAt(group, math.MaxUint64)
 }
 
 // chainLogs returns the longest replay of group that node can run after the log entry at lastIndex.
-func (nodes survey) chainLogs(group clusterid.GroupID, node clusterid.NodeID, lastIndex uint64) Source {
+func (nodes nodeStates) chainLogs(group clusterid.GroupID, node clusterid.NodeID, lastIndex uint64) Source {
 	source := Source{Kind: ReplayedLog, Node: node, lastIndex: lastIndex}
 	source.replay = host.ReplayOptions{Group: group, Through: hlc.MaxTimestamp, UsesCheckpoint: lastIndex > 0}
 	for {
@@ -100,7 +100,7 @@ func (nodes survey) chainLogs(group clusterid.GroupID, node clusterid.NodeID, la
 
 // listReplays returns the replays of group from the checkpoints at or below limit, and from log index 1. Those of the
 // standbys come first, because any other checkpoint can advance until the group is fenced.
-func (nodes survey) listReplays(group *topology.Group, limit hlc.Timestamp) []Source {
+func (nodes nodeStates) listReplays(group *topology.Group, limit hlc.Timestamp) []Source {
 	var fromStandbys, others []Source
 	for _, node := range nodes {
 		checkpoint := node.Replicas[group.ID].Checkpoint
@@ -122,7 +122,7 @@ func (nodes survey) listReplays(group *topology.Group, limit hlc.Timestamp) []So
 }
 
 // findReplay returns a source with exactly the state of group at timestamp, or NoSource.
-func (nodes survey) findReplay(group *topology.Group, timestamp hlc.Timestamp) Source {
+func (nodes nodeStates) findReplay(group *topology.Group, timestamp hlc.Timestamp) Source {
 	for _, source := range nodes.listReplays(group, timestamp) {
 		if source.CompleteThrough >= timestamp {
 			source.CompleteThrough, source.replay.Through = timestamp, timestamp
@@ -133,7 +133,7 @@ func (nodes survey) findReplay(group *topology.Group, timestamp hlc.Timestamp) S
 }
 
 // findLongestSource returns the source with the most entries of group.
-func (nodes survey) findLongestSource(group *topology.Group) Source {
+func (nodes nodeStates) findLongestSource(group *topology.Group) Source {
 	longest := nodes.describeBestReplica(group.ID)
 	var flushed hlc.Timestamp
 	if longest.Kind != NoSource {
@@ -154,7 +154,7 @@ func (nodes survey) findLongestSource(group *topology.Group) Source {
 	return longest
 }
 
-func (nodes survey) describeBestReplica(group clusterid.GroupID) Source {
+func (nodes nodeStates) describeBestReplica(group clusterid.GroupID) Source {
 	node := nodes.findBestReplica(group)
 	if node == nil {
 		return Source{}
@@ -170,7 +170,7 @@ func (nodes survey) describeBestReplica(group clusterid.GroupID) Source {
 // findBestReplica returns the node with the most advanced replica of group, or nil. The index alone does not tell: after
 // a restart, a read replica's rows are ahead of it. Of equal replicas the earliest wins, since one that was copied from
 // it after the loss lacks the outcomes of commit records that had expired by then.
-func (nodes survey) findBestReplica(group clusterid.GroupID) *nodeState {
+func (nodes nodeStates) findBestReplica(group clusterid.GroupID) *nodeState {
 	copies := nodes.selectCopies(group)
 	if len(copies) == 0 {
 		return nil

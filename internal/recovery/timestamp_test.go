@@ -16,7 +16,7 @@ import (
 // planInput is a lost region with the groups 2 and 3. Node 1 is their standby, and nodes 2 and 3 are their witnesses.
 type planInput struct {
 	exportState
-	nodes survey
+	nodes nodeStates
 }
 
 func newPlanInput() *planInput {

@@ -28,8 +28,8 @@ func (m *member) isLaggingVoter() bool {
 	return m.log.hasVoter(m.id) && (m.isCatchingUp() || m.log.committedIndex < m.refusedCommitIndex)
 }
 
-// hasSpaceForShipment is true for a read replica of a regional group, which a node drops from a full disk.
-func (g *Group) hasSpaceForShipment(incoming *shipping.Shipment) bool {
+// hasSpaceForEntryBatch is true for a read replica of a regional group, which a node drops from a full disk.
+func (g *Group) hasSpaceForEntryBatch(incoming *shipping.EntryBatch) bool {
 	if g.member == nil && !g.isGlobal() {
 		return true
 	}
@@ -53,7 +53,7 @@ func (m *Manager) hasSpaceForBacklog(previousIndex, committedIndex uint64, entry
 	}
 	unwrittenBytes := 2*batchBytes + len(m.writer.pending) // An entry goes to both the log and the store.
 	for _, g := range m.groups {
-		unwrittenBytes += g.feed.GetSizeAfter(g.durableIndex)
+		unwrittenBytes += g.entryCache.GetSizeAfter(g.durableIndex)
 	}
 	freeBytes, reservedBytes := m.config.MeasureDisk()
 	return reservedBytes == 0 || freeBytes >= reservedBytes/importReserveDivisor+uint64(unwrittenBytes)

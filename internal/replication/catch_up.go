@@ -65,7 +65,7 @@ func (l *leadership) sendWithheldAppend(f *follower) {
 }
 
 // updateBacklog sets hasBacklog if a paced append is far behind the leader's commit index. The leader has the busiest
-// link, so another replica fills the feed sooner. It continues until the appends catch up, or the feed would stall.
+// link, so another replica fills the entry cache sooner. It continues until the appends catch up, or the entry cache would stall.
 func (m *member) updateBacklog(message *raftMessage) {
 	switch lastIndex := m.log.getLastIndex(); {
 	case message.Commit <= lastIndex || m.manager.isInLocalRegion(getNode(message.From)):

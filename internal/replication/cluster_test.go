@@ -385,9 +385,9 @@ func (c *cluster) dropFlushedEntries(ids ...clusterid.NodeID) {
 		n.manager.lock()
 		for _, g := range n.manager.groups {
 			if g.member != nil {
-				g.member.log.compact(g.feed.SkipEmptyEntries(g.durableIndex), g.durableIndex)
+				g.member.log.compact(g.entryCache.SkipEmptyEntries(g.durableIndex), g.durableIndex)
 			}
-			g.feed.Trim(g.durableIndex, 0)
+			g.entryCache.Trim(g.durableIndex, 0)
 		}
 		n.manager.mu.Unlock()
 	}

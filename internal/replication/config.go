@@ -83,9 +83,9 @@ const (
 	// A member counts as live for this long after it answers a heartbeat.
 	memberLivenessTimeout = time.Second
 	// A leader, or a preferred leader, must be up for this long before a removal or a transfer.
-	stabilizationDelay = time.Second
-	transferTimeout    = time.Second
-	presenceInterval   = 200 * time.Millisecond
+	stabilizationDelay      = time.Second
+	transferTimeout         = time.Second
+	membershipProbeInterval = 200 * time.Millisecond
 	// A recovered global group waits this long for unreachable voters to join. It takes a commit to replace them.
 	recoveredVoterTimeout = 5 * time.Second
 	// After recoveredLeaderDelay it closes timestamps meanwhile, without which a learner may never get its checkpoint.

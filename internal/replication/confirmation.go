@@ -56,27 +56,27 @@ func (m *Manager) addObservationRecords(p *peer) {
 	m.writer.addRecord(&confirmationRecord{p.id, p.confirmations})
 }
 
-// listProvenProcesses returns this process and its latest ancestors, or nil if the node has no proof to lose.
-func (m *Manager) listProvenProcesses() []uint32 {
-	if m.provenProcess == 0 || m.isNewDisk {
+// listVerifiedProcesses returns this process and its latest ancestors, or nil if the node has no proof to lose.
+func (m *Manager) listVerifiedProcesses() []uint32 {
+	if m.verifiedProcess == 0 || m.isNewDisk {
 		return nil
 	}
-	processes := []uint32{m.process, uint32(m.recoveredEnd.process)} // Logs of earlier formats have no recentStarts.
+	processes := []uint32{m.process, uint32(m.replayedEnd.process)} // Logs of earlier formats have no recentStarts.
 	for _, start := range m.recentStarts {
 		processes = append(processes, start.process)
 	}
 	return processes
 }
 
-// refutesProof reports whether process, unless zero, ran on another copy than that of provenProcesses.
-func refutesProof(process uint32, provenProcesses []uint32) bool {
-	return process != 0 && len(provenProcesses) > 0 && !slices.Contains(provenProcesses, process)
+// refutesProof reports whether process, unless zero, ran on another copy than that of verifiedProcesses.
+func refutesProof(process uint32, verifiedProcesses []uint32) bool {
+	return process != 0 && len(verifiedProcesses) > 0 && !slices.Contains(verifiedProcesses, process)
 }
 
 // revokeProof makes the disk suspect, and restarts the checks of the members that take no part in Raft yet.
 func (m *Manager) revokeProof() {
 	m.config.Logger.Warn("this node may have run from another copy of its disk, so the other voters must confirm this one")
-	m.provenProcess = 0
+	m.verifiedProcess = 0
 	m.config.WitnessMarker.revokeProof()
 	m.addDiskRecord()
 	m.updateMarkerProcess()

@@ -17,8 +17,8 @@ func FuzzEnvelope(f *testing.F) {
 	for _, body := range []messageBody{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Index: 4, Entries: []raftpb.Entry{{Term: 2, Data: []byte("entry")}}}},
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgSnap, Snapshot: &raftpb.Snapshot{}}},
-		&shipment{shipping.Shipment{Entries: [][]byte{nil, []byte("entry")}}}, &copyStateRequest{}, &copyState{},
-		&subscription{}, &presence{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
+		&entryBatch{shipping.EntryBatch{Entries: [][]byte{nil, []byte("entry")}}}, &copyStateRequest{}, &copyState{},
+		&subscription{}, &membershipProbe{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
 	} {
 		seed.messages = append(seed.messages, message{body.getKind(), regionalGroup, body})
 	}
@@ -47,7 +47,7 @@ func FuzzLogRecords(f *testing.F) {
 	}
 	f.Add(seed.pending)
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		r := newRecovery()
+		r := newLogReplay()
 		err := r.replayFrame(wal.Position{}, frame)
 		if err == nil {
 			_, err = r.buildLogs()

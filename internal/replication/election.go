@@ -154,8 +154,8 @@ func (m *member) handleTick(t tick) {
 		m.receiveVoteRequest(request)
 	}
 	m.campaignIfDue()
-	if t.now >= m.contactUntil && t.crosses(presenceInterval) {
-		m.announcePresence()
+	if t.now >= m.contactUntil && t.crosses(membershipProbeInterval) {
+		m.sendMembershipProbes()
 		m.refreshLogEnds()
 	}
 	if m.group.isGlobal() && t.crosses(memberLivenessTimeout) {

@@ -40,9 +40,9 @@ func (m *Manager) updateStoreBacklog(stall time.Duration) {
 	backlog.isExceeded = size > backlog.maxSize
 }
 
-func (g *Group) getUnflushedSize() int { return g.feed.GetSizeAfter(g.durableIndex) }
+func (g *Group) getUnflushedSize() int { return g.entryCache.GetSizeAfter(g.durableIndex) }
 
-// hasMemoryForEntries reports whether the replica may accept an append or a shipment. Each group may use its share of
+// hasMemoryForEntries reports whether the replica may accept an append or an entry batch. Each group may use its share of
 // storeBacklog.maxSize in any case, so that a bulk load does not stop the global log. The total is at most twice that size.
 func (g *Group) hasMemoryForEntries() bool {
 	backlog := &g.manager.storeBacklog
@@ -57,7 +57,7 @@ func (e *envelope) detachEntries(payloadSize int) {
 		switch body := message.body.(type) {
 		case *raftMessage:
 			detachData(len(body.Entries), func(i int) *[]byte { return &body.Entries[i].Data }, payloadSize)
-		case *shipment:
+		case *entryBatch:
 			detachData(len(body.Entries), func(i int) *[]byte { return &body.Entries[i] }, payloadSize)
 		}
 	}

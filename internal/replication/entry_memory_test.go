@@ -20,14 +20,14 @@ func TestSmallEntriesDoNotAliasALargeEnvelope(t *testing.T) {
 	}
 	payload := codec.Append(nil, &envelope{messages: []message{
 		{kindRaft, 2, buildAppend(small)},
-		{kindShipment, 3, &shipment{shipping.Shipment{Entries: [][]byte{small, nil}}}},
+		{kindEntryBatch, 3, &entryBatch{shipping.EntryBatch{Entries: [][]byte{small, nil}}}},
 		{kindRaft, 4, buildAppend(large)},
 	}})
 	var decoded envelope
 	testutil.RequireNoError(t, codec.Decode(payload, &decoded))
 	decoded.detachEntries(len(payload))
 	clear(payload)
-	appended, shipped := decoded.messages[0].body.(*raftMessage).Entries, decoded.messages[1].body.(*shipment).Entries
+	appended, shipped := decoded.messages[0].body.(*raftMessage).Entries, decoded.messages[1].body.(*entryBatch).Entries
 	if !bytes.Equal(appended[0].Data, small) || !bytes.Equal(shipped[0], small) || shipped[1] != nil {
 		t.Errorf("got %q and %q after the payload was cleared, expected copies of %q", appended[0].Data, shipped, small)
 	}

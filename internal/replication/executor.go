@@ -87,7 +87,7 @@ func (g *Group) getApplicableIndex() uint64 {
 	case g.isApplyPaused():
 		return g.appliedIndex
 	}
-	return g.feed.GetLastIndex()
+	return g.entryCache.GetLastIndex()
 }
 
 func (g *Group) isApplyPaused() bool { return g.standby != nil && g.standby.IsApplyPaused() }
@@ -171,7 +171,7 @@ func (g *Group) applyEntries() {
 	if g.hasTransition() {
 		return // a successor's entries must not reach a machine that still leads
 	}
-	entries := g.feed.GetBatchAfter(g.appliedIndex, maxBatchSize)
+	entries := g.entryCache.GetBatchAfter(g.appliedIndex, maxBatchSize)
 	index := g.appliedIndex
 	entries = entries[:min(uint64(len(entries)), g.getApplicableIndex()-index)]
 	closed := g.unappliedClosed.PopThrough(index + uint64(len(entries)))
@@ -212,7 +212,7 @@ func (g *Group) queueInstall(install *installation) {
 func (g *Group) installSnapshot() {
 	install := g.pendingInstall
 	defer func() { g.pendingInstall, g.isFetching = nil, false }()
-	if g.isStopped || g.isFenced || g.getLeadership() != nil || install.index <= g.feed.GetLastIndex() {
+	if g.isStopped || g.isFenced || g.getLeadership() != nil || install.index <= g.entryCache.GetLastIndex() {
 		g.callUnlocked(install.abort)
 		return
 	}
@@ -226,8 +226,8 @@ func (g *Group) installSnapshot() {
 		}
 	})
 	g.appliedIndex, g.durableIndex = install.index, install.index
-	if g.feed.GetLastIndex() < install.index {
-		g.feed = shipping.NewFeed(install.index)
+	if g.entryCache.GetLastIndex() < install.index {
+		g.entryCache = shipping.NewEntryCache(install.index)
 	}
 	g.subscriber.ScheduleRewind()
 }

@@ -92,13 +92,13 @@ func (g *Group) disconnect() {
 // getFirstGlobalTerm returns a term above all that the global group had before its latest fence.
 func (m *Manager) getFirstGlobalTerm() uint64 { return uint64(m.topology.GetGlobalFence().Time) }
 
-// appendFromLog extends the feed through lastIndex, if log continues it.
+// appendFromLog extends the entry cache through lastIndex, if log continues it.
 func (g *Group) appendFromLog(log *raftLog, lastIndex uint64) {
-	feedIndex := g.feed.GetLastIndex()
-	if feedIndex < log.base.Index || feedIndex >= lastIndex {
+	entryCacheIndex := g.entryCache.GetLastIndex()
+	if entryCacheIndex < log.base.Index || entryCacheIndex >= lastIndex {
 		return
 	}
-	entries, err := log.Entries(feedIndex+1, lastIndex+1, math.MaxUint64)
+	entries, err := log.Entries(entryCacheIndex+1, lastIndex+1, math.MaxUint64)
 	assertNoError(err)
 	g.appendRaftEntries(entries)
 	g.markChanged()
@@ -145,20 +145,20 @@ func (m *Manager) ApplyWholeLog(id clusterid.GroupID) error {
 	return nil
 }
 
-// StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its feed, with this
-// node as the only voter. It leads once the fence is lifted. addedEntries follow those of the feed.
+// StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its entry cache, with this
+// node as the only voter. It leads once the fence is lifted. addedEntries follow those of the entry cache.
 func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp, addedEntries ...[]byte) error {
 	g, err := m.lockFencedGlobalGroup(fenceTime)
 	if err != nil {
 		return err
 	}
 	term, member := m.getFirstGlobalTerm(), makeMemberID(m.config.Node, drawIdentity())
-	stateIndex, lastIndex := max(g.durableIndex, g.feed.GetBase()), g.feed.GetLastIndex()
+	stateIndex, lastIndex := max(g.durableIndex, g.entryCache.GetBase()), g.entryCache.GetLastIndex()
 	// Entry 1 of every log is empty.
 	base := raftpb.SnapshotMetadata{Index: max(stateIndex, 1), Term: term}
 	base.ConfState.Voters = []uint64{member}
 	var entries []raftpb.Entry
-	for i, entry := range g.feed.GetBatchAfter(base.Index, g.feed.GetSizeAfter(base.Index)) {
+	for i, entry := range g.entryCache.GetBatchAfter(base.Index, g.entryCache.GetSizeAfter(base.Index)) {
 		entries = append(entries, raftpb.Entry{Term: term, Index: base.Index + 1 + uint64(i), Data: entry.Data})
 	}
 	for _, data := range addedEntries {

@@ -33,12 +33,12 @@ func (r *fetchRequest) Code(c *codec.Codec) {
 
 // fetchReply has no entries if the node lacks the one after previousIndex.
 type fetchReply struct {
-	shipping.Shipment
+	shipping.EntryBatch
 	copies copyState
 }
 
 func (r *fetchReply) Code(c *codec.Codec) {
-	r.Shipment.Code(c)
+	r.EntryBatch.Code(c)
 	r.copies.Code(c)
 }
 
@@ -60,12 +60,12 @@ func (m *Manager) handleFetchRequest(call transport.Request) {
 func (m *Manager) readRetainedEntries(request fetchRequest) *fetchReply {
 	id, index := request.group, request.previousIndex
 	m.lock()
-	reply := &fetchReply{shipping.Shipment{PreviousIndex: index}, *m.describeCopies(id)}
-	// The feed of a fenced voter may have entries that are not committed.
-	if g := m.groups[id]; g != nil && !g.isFenced && g.feed.GetBase() <= index && index < g.feed.GetLastIndex() {
-		reply.Entries = g.feed.ListDataAfter(index, maxFetchSize)
+	reply := &fetchReply{shipping.EntryBatch{PreviousIndex: index}, *m.describeCopies(id)}
+	// The entry cache of a fenced voter may have entries that are not committed.
+	if g := m.groups[id]; g != nil && !g.isFenced && g.entryCache.GetBase() <= index && index < g.entryCache.GetLastIndex() {
+		reply.Entries = g.entryCache.ListDataAfter(index, maxFetchSize)
 		if reply.EarlierClosed = g.closed; g.closed.Index > reply.GetLastIndex() {
-			reply.EarlierClosed = g.feed.FindClosed(reply.GetLastIndex())
+			reply.EarlierClosed = g.entryCache.FindClosed(reply.GetLastIndex())
 		}
 	}
 	m.mu.Unlock()
@@ -96,13 +96,13 @@ func (m *Manager) newEntryFetcher(placement *topology.Group) *entryFetcher {
 }
 
 // fetchAfter returns entries that follow index. If no node has them, it returns the later checkpoints of the standbys.
-func (f *entryFetcher) fetchAfter(ctx context.Context, index uint64) (_ *shipping.Shipment, checkpoints []uint64) {
+func (f *entryFetcher) fetchAfter(ctx context.Context, index uint64) (_ *shipping.EntryBatch, checkpoints []uint64) {
 	for i, node := range f.nodes {
 		switch reply, err := f.callNode(ctx, node, fetchRequest{f.placement.ID, index}); {
 		case err != nil:
 		case len(reply.Entries) > 0:
 			f.nodes[0], f.nodes[i] = f.nodes[i], f.nodes[0]
-			return &reply.Shipment, nil
+			return &reply.EntryBatch, nil
 		case reply.copies.checkpointIndex > index && slices.Contains(f.placement.Standbys, node):
 			checkpoints = append(checkpoints, reply.copies.checkpointIndex)
 		}
@@ -128,7 +128,7 @@ func (f *entryFetcher) callNode(ctx context.Context, node clusterid.NodeID, requ
 // fetchDroppedEntries brings the replica to baseIndex, through which source has dropped its entries.
 func (g *Group) fetchDroppedEntries(source clusterid.NodeID, baseIndex uint64) {
 	m := g.manager
-	if !g.isListedAsStandby() || g.feed.GetLastIndex() == 0 {
+	if !g.isListedAsStandby() || g.entryCache.GetLastIndex() == 0 {
 		g.startSnapshotFetch(source)
 		return
 	}
@@ -138,15 +138,15 @@ func (g *Group) fetchDroppedEntries(source clusterid.NodeID, baseIndex uint64) {
 	g.isFetching = true
 	fetcher := m.newEntryFetcher(g.placement)
 	needsEntries := func() bool {
-		return !g.isStopped && !g.isFenced && g.feed.GetLastIndex() < baseIndex && !g.isFeedFull()
+		return !g.isStopped && !g.isFenced && g.entryCache.GetLastIndex() < baseIndex && !g.isEntryCacheFull()
 	}
 	g.startTask(func() {
 		m.lock()
 		defer m.mu.Unlock()
 		isMissing := false
 		for !isMissing && needsEntries() {
-			var fetched *shipping.Shipment
-			index := g.feed.GetLastIndex()
+			var fetched *shipping.EntryBatch
+			index := g.entryCache.GetLastIndex()
 			g.callUnlocked(func() { fetched, _ = fetcher.fetchAfter(g.ctx, index) })
 			if isMissing = fetched == nil; !isMissing && needsEntries() {
 				g.appendShipped(fetched)
@@ -185,7 +185,7 @@ func (w *groupWitness) fetchDroppedEntries(baseIndex uint64) {
 				if len(checkpoints) < max(len(fetcher.placement.Standbys), 1) {
 					checkpoints = append(checkpoints, baseIndex)
 				}
-				fetched = &shipping.Shipment{PreviousIndex: slices.Min(checkpoints)}
+				fetched = &shipping.EntryBatch{PreviousIndex: slices.Min(checkpoints)}
 			}
 			if !needsEntries() || w.lastIndex == index && !w.appendShipped(fetched) {
 				break

@@ -20,10 +20,10 @@ type globalLogSync struct {
 	loggedIndex, syncedIndex uint64
 }
 
-// logGlobalEntries passes the new entries of the feed to the store. If that refuses, the next event tries again.
+// logGlobalEntries passes the new entries of the entry cache to the store. If that refuses, the next event tries again.
 func (g *Group) logGlobalEntries() {
-	for g.loggedIndex = max(g.loggedIndex, g.appliedIndex); g.loggedIndex < g.feed.GetLastIndex(); {
-		entries := g.feed.ListDataAfter(g.loggedIndex, maxBatchSize)
+	for g.loggedIndex = max(g.loggedIndex, g.appliedIndex); g.loggedIndex < g.entryCache.GetLastIndex(); {
+		entries := g.entryCache.ListDataAfter(g.loggedIndex, maxBatchSize)
 		update := witness.Update{PreviousIndex: g.loggedIndex, Entries: entries, CommittedTerm: g.committedTerm}
 		if !g.manager.witnessStore.Append(g.id, update) {
 			return
@@ -33,7 +33,7 @@ func (g *Group) logGlobalEntries() {
 }
 
 func (g *Group) hasUnsyncedEntries() bool {
-	return g.isGlobal() && g.getApplicableIndex() < g.feed.GetLastIndex()
+	return g.isGlobal() && g.getApplicableIndex() < g.entryCache.GetLastIndex()
 }
 
 func (m *Manager) handleGlobalSync(lastIndex uint64) {
@@ -48,16 +48,16 @@ func (m *Manager) handleGlobalSync(lastIndex uint64) {
 }
 
 // readGlobalEntries returns the synced entries that continue the checkpoint at index.
-func (m *Manager) readGlobalEntries(index uint64) (shipping.Shipment, error) {
+func (m *Manager) readGlobalEntries(index uint64) (shipping.EntryBatch, error) {
 	entries, _, err := m.witnessStore.Read(clusterid.GlobalGroup, index+1, math.MaxInt)
 	if errors.Is(err, witness.ErrNotRetained) {
 		err = nil
 	}
-	return shipping.Shipment{PreviousIndex: index, Entries: entries}, err
+	return shipping.EntryBatch{PreviousIndex: index, Entries: entries}, err
 }
 
-// restoreGlobalEntries extends the feed of a starting replica. log is nil unless that is a member.
-func (g *Group) restoreGlobalEntries(synced *shipping.Shipment, log *raftLog) {
+// restoreGlobalEntries extends the entry cache of a starting replica. log is nil unless that is a member.
+func (g *Group) restoreGlobalEntries(synced *shipping.EntryBatch, log *raftLog) {
 	// An operator may have started an only voter without the damaged end of its log. It will reuse those indexes.
 	if log != nil && log.isOnlyVoter() && log.getLastIndex() < synced.GetLastIndex() {
 		synced.Entries = nil
@@ -70,9 +70,9 @@ func (g *Group) restoreGlobalEntries(synced *shipping.Shipment, log *raftLog) {
 	g.appendStoredEntries(synced)
 }
 
-// appendStoredEntries extends the feed by entries from this node's disk, if they continue it.
-func (g *Group) appendStoredEntries(stored *shipping.Shipment) {
-	for _, data := range stored.GetEntriesAfter(g.feed.GetLastIndex()) {
+// appendStoredEntries extends the entry cache by entries from this node's disk, if they continue it.
+func (g *Group) appendStoredEntries(stored *shipping.EntryBatch) {
+	for _, data := range stored.GetEntriesAfter(g.entryCache.GetLastIndex()) {
 		if clock := g.manager.config.Clock; g.isGlobal() && inferCeiling(data) > clock.Physical() {
 			clock.SetFloor(inferCeiling(data))
 		}

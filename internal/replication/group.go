@@ -53,15 +53,15 @@ type Group struct {
 	mustRejoin bool
 
 	// feed.GetBase() <= durableIndex <= appliedIndex <= feed.GetLastIndex()
-	feed          shipping.Feed
+	entryCache    shipping.EntryCache
 	durableIndex  uint64
-	closed        shipping.ClosedTimestamp // the newest whose index is in the feed
+	closed        shipping.ClosedTimestamp // the newest whose index is in the entry cache
 	pendingClosed shipping.ClosedQueue
-	// shippedCommittedIndex is the highest committedIndex of a shipment, which a relay passes on while it catches up.
+	// shippedCommittedIndex is the highest committedIndex of an entry batch, which a relay passes on while it catches up.
 	shippedCommittedIndex uint64
 	// committedTerm is the highest term of an entry that this process knows to be committed.
 	committedTerm uint64
-	// advancedAt is when the feed or closed last advanced.
+	// advancedAt is when the entry cache or closed last advanced.
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.
 	flushedWriteSequence uint64
@@ -170,26 +170,26 @@ func (g *Group) advance() {
 	if g.member != nil {
 		g.member.advance()
 	}
-	g.raiseClosed(g.pendingClosed.PopThrough(g.feed.GetLastIndex()))
+	g.raiseClosed(g.pendingClosed.PopThrough(g.entryCache.GetLastIndex()))
 	if l := g.getLeadership(); l != nil {
 		l.grantFollowerLeases()
 	}
-	if g.isShipmentDue && g.feed.GetLastIndex() >= g.shipmentIndex || !g.pacesShipments() {
-		g.isShipmentDue = false
-		g.publisher.Ship(g.pacesShipments())
+	if g.isEntryBatchDue && g.entryCache.GetLastIndex() >= g.entryBatchIndex || !g.pacesEntryBatches() {
+		g.isEntryBatchDue = false
+		g.publisher.Ship(g.pacesEntryBatches())
 	}
 	if g.isGlobal() {
 		g.logGlobalEntries()
 	}
 }
 
-// raiseClosed ignores a timestamp that is not new, or whose index the feed lacks.
+// raiseClosed ignores a timestamp that is not new, or whose index the entry cache lacks.
 func (g *Group) raiseClosed(closed shipping.ClosedTimestamp) {
-	if closed.Timestamp > g.closed.Timestamp && closed.Index <= g.feed.GetLastIndex() {
+	if closed.Timestamp > g.closed.Timestamp && closed.Index <= g.entryCache.GetLastIndex() {
 		g.closed, g.advancedAt = closed, g.manager.now
 		g.publishedClosed.Store(int64(closed.Timestamp))
 		g.unappliedClosed.Push(closed)
-		g.feed.SampleClosed(closed)
+		g.entryCache.SampleClosed(closed)
 	}
 }
 
@@ -218,12 +218,12 @@ func (g *Group) appendCommitted(data []byte) {
 	if g.isGlobal() {
 		g.manager.observeGlobalEntry(data)
 	}
-	g.feed.Append(data)
+	g.entryCache.Append(data)
 	g.advancedAt = g.manager.now
 	g.manager.unflushedSize += len(data) + shipping.EntryOverhead
 }
 
-func (g *Group) getUnappliedSize() int { return g.feed.GetSizeAfter(g.appliedIndex) }
+func (g *Group) getUnappliedSize() int { return g.entryCache.GetSizeAfter(g.appliedIndex) }
 
 // observeLeader updates the hint from a report that leader, or an unknown node if zero, leads term.
 func (g *Group) observeLeader(leader clusterid.NodeID, term uint64) {

@@ -236,8 +236,8 @@ func (l *leadership) advance() {
 	}
 	switch l.phase {
 	case phaseWaiting:
-		// A feed that is ahead of Raft may hold a successor's entries.
-		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.GetLastIndex() <= m.log.committedIndex
+		// An entry cache that is ahead of Raft may hold a successor's entries.
+		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.entryCache.GetLastIndex() <= m.log.committedIndex
 		mayAwaitVoters := m.manager.now < l.electedAt+recoveredLeaderDelay
 		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor &&
 			l.haveEarlierLeasesExpired() && !(mayAwaitVoters && l.awaitsRecoveredQuorum()) {
@@ -303,7 +303,7 @@ func (l *leadership) handleTick(t tick) {
 	for _, f := range l.followers {
 		l.sendWithheldAppend(f)
 	}
-	if t.crosses(presenceInterval) {
+	if t.crosses(membershipProbeInterval) {
 		l.announceLeader()
 	}
 	if t.crosses(heartbeatInterval) {
@@ -347,7 +347,7 @@ func (l *leadership) getProgress(member uint64) (result tracker.Progress) {
 
 // isCaughtUp reports whether a member is live and lacks at most one batch of committed entries.
 func (l *leadership) isCaughtUp(member uint64) bool {
-	progress, feed := l.getProgress(member), &l.group.feed
+	progress, entryCache := l.getProgress(member), &l.group.entryCache
 	return l.isLive(member) && progress.State == tracker.StateReplicate &&
-		progress.Match >= max(feed.GetBase(), l.membershipIndex) && feed.GetSizeAfter(progress.Match) <= maxBatchSize
+		progress.Match >= max(entryCache.GetBase(), l.membershipIndex) && entryCache.GetSizeAfter(progress.Match) <= maxBatchSize
 }

@@ -11,7 +11,7 @@ import (
 type logTail struct {
 	// fenceTime distinguishes the logs of the global group, which a recovery replaces (S21).
 	fenceTime hlc.Timestamp
-	shipping.Shipment
+	shipping.EntryBatch
 }
 
 func (t *logTail) Code(c *codec.Codec) {
@@ -33,9 +33,9 @@ func (g *Group) loadLogTail() (tail logTail, _ error) {
 	return tail, err
 }
 
-// appendLogTail extends the feed of a replica without a Raft log, if tail continues it.
+// appendLogTail extends the entry cache of a replica without a Raft log, if tail continues it.
 func (g *Group) appendLogTail(tail logTail) {
 	if !g.isGlobal() || tail.fenceTime == g.manager.topology.GetGlobalFence().Time {
-		g.appendStoredEntries(&tail.Shipment)
+		g.appendStoredEntries(&tail.EntryBatch)
 	}
 }

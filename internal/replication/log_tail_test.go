@@ -13,7 +13,7 @@ func TestReadReplicaLoadsTheTailOfFormatVersion4(t *testing.T) {
 		c.write(regionalGroup, 3, 10)
 		c.waitForReplicas(regionalGroup, 4)
 		var tail logTail
-		c.inspectGroup(4, regionalGroup, func(g *Group) { tail.Entries = g.feed.ListDataAfter(0, maxBatchSize) })
+		c.inspectGroup(4, regionalGroup, func(g *Group) { tail.Entries = g.entryCache.ListDataAfter(0, maxBatchSize) })
 		c.crash(threeVoters...)
 		c.wipe(4)
 		c.start(4)

@@ -34,11 +34,11 @@ const (
 	maxFollowerWait = time.Minute
 	// A node serves no SQL until it has the global log, and that snapshot may have to cross the WAN.
 	maxGlobalFollowerWait = 10 * time.Minute
-	// retainedFeedSize is shared by the feeds of all groups, for entries that are already flushed. It
+	// retainedEntryCacheSize is shared by the entry caches of all groups, for entries that are already flushed. It
 	// lets a restarted replica resume without a snapshot.
-	retainedFeedSize = 64 << 20
-	// maxPinnedFeedSize bounds what one feed keeps for a replica that is catching up.
-	maxPinnedFeedSize = 256 << 20
+	retainedEntryCacheSize = 64 << 20
+	// maxPinnedEntryCacheSize bounds what one entry cache keeps for a replica that is catching up.
+	maxPinnedEntryCacheSize = 256 << 20
 	// A Raft log that cannot be compacted, such as one without a quorum, is written again once it retains more
 	// than maxPinnedSegmentCount files of the shared log, and minRewriteGain times its own size.
 	maxPinnedSegmentCount = 32
@@ -103,7 +103,7 @@ func (m *Manager) takeFlushRequest(sinceFlush time.Duration) (urgency flushUrgen
 }
 
 func (g *Group) getFlushUrgency(sinceFlush time.Duration) flushUrgency {
-	coveredIndex := g.feed.SkipEmptyEntries(g.durableIndex)
+	coveredIndex := g.entryCache.SkipEmptyEntries(g.durableIndex)
 	hasUnsavedCopy := g.mayBeLastCopy() && g.store.GetWriteSequence() != g.flushedWriteSequence
 	awaitsLeaderBase := g.member != nil && coveredIndex < g.member.offeredBase && g.member.offeredBase <= g.appliedIndex
 	switch {
@@ -193,24 +193,24 @@ func (g *Group) compact(t tick) {
 	if g.member != nil {
 		pinnedIndex = min(pinnedIndex, g.member.compactLog(t))
 	}
-	g.feed.Trim(pinnedIndex, retainedFeedSize/len(g.manager.groups))
-	g.feed.Trim(g.durableIndex, maxPinnedFeedSize)
+	g.entryCache.Trim(pinnedIndex, retainedEntryCacheSize/len(g.manager.groups))
+	g.entryCache.Trim(g.durableIndex, maxPinnedEntryCacheSize)
 }
 
 // compactLog returns the index through which entries are flushed and no follower is awaited.
 func (m *member) compactLog(t tick) uint64 {
 	g, now := m.group, m.manager.now
-	index := g.feed.SkipEmptyEntries(g.durableIndex)
+	index := g.entryCache.SkipEmptyEntries(g.durableIndex)
 	if m.isRemoved {
 		return index // a restart must replay the removal
 	}
-	flushedSize := g.feed.GetOffset(index) - g.feed.GetOffset(m.log.base.Index)
+	flushedSize := g.entryCache.GetOffset(index) - g.entryCache.GetOffset(m.log.base.Index)
 	if matched := m.getLowestMatchedIndex(); matched >= index {
 		m.followersMatchedAt = now
-	} else if now < m.followersMatchedAt+g.getMaxFollowerWait() && flushedSize < maxPinnedFeedSize/2 {
+	} else if now < m.followersMatchedAt+g.getMaxFollowerWait() && flushedSize < maxPinnedEntryCacheSize/2 {
 		index = matched
 	}
-	if m.log.base.Index < g.feed.GetBase() || flushedSize > maxRetainedLogSize {
+	if m.log.base.Index < g.entryCache.GetBase() || flushedSize > maxRetainedLogSize {
 		m.log.compact(index, g.durableIndex)
 	} else if t.crosses(compactionInterval) {
 		m.log.compact(min(index, m.compactionIndex), g.durableIndex)

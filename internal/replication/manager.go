@@ -92,7 +92,7 @@ func Open(config Config) (*Manager, error) {
 	if err := m.loadStoredGroups(); err != nil {
 		return nil, fmt.Errorf("list the stored groups: %w", err)
 	}
-	if err := m.recoverLog(); err != nil {
+	if err := m.replayLog(); err != nil {
 		return nil, fmt.Errorf("open the write-ahead log in %s: %w", config.Directory, err)
 	}
 	if err := m.openWitnessStore(); err != nil {

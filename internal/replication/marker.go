@@ -7,7 +7,7 @@ import "sync/atomic"
 // elsewhere (confirmation.go). The zero value proves nothing, as after a reboot. It has no pointers, and may
 // lie in a memory mapping.
 type LogMarker struct {
-	// process is the diskIdentity.provenProcess of the log, and sequence its last durable frame.
+	// process is the diskIdentity.verifiedProcess of the log, and sequence its last durable frame.
 	process, sequence atomic.Uint64
 }
 
@@ -37,14 +37,14 @@ func (k *LogMarker) contradictsLog(disk uint32, lastSequence uint64) bool {
 
 // updateMarker must run after each frame is synced, and before anything in that frame is acknowledged.
 func (m *Manager) updateMarker() {
-	// In the other order, a kill in between could leave an older disk's sequence under a proven process.
+	// In the other order, a kill in between could leave an older disk's sequence under a verified process.
 	m.updateMarkerProcess()
 	m.config.LogMarker.sequence.Store(m.writer.log.GetLastSequence())
 }
 
 // updateMarkerProcess may run while a frame is being written.
 func (m *Manager) updateMarkerProcess() {
-	process := m.provenProcess | encodeMarkerDisk(m.disk)
+	process := m.verifiedProcess | encodeMarkerDisk(m.disk)
 	if m.stopRecord == stopRecordPending {
 		process |= markerHasStopRecord
 	}

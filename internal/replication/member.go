@@ -34,7 +34,7 @@ type member struct {
 	leaderLossTimes             []time.Duration
 	// withheldPreVote is answered when the support ends, unless a leader renews it.
 	withheldPreVote *raftMessage
-	// contactUntil is when the member stops counting on a leader to fill its feed.
+	// contactUntil is when the member stops counting on a leader to fill its entry cache.
 	contactUntil time.Duration
 	// hasBacklog makes it use another replica as well (catch_up.go).
 	hasBacklog bool
@@ -54,7 +54,7 @@ type member struct {
 	// The last membership change was applied at configurationAppliedAt; frame configurationSequence records that.
 	configurationSequence  uint64
 	configurationAppliedAt time.Duration
-	// A member that has applied its own removal still votes, until handlePresence on another voter confirms it.
+	// A member that has applied its own removal still votes, until handleMembershipProbe on another voter confirms it.
 	isRemoved bool
 	// inheritedCeiling is the predecessor's ceiling for a planned transfer into inheritedTerm.
 	inheritedCeiling hlc.Timestamp
@@ -164,7 +164,7 @@ func (m *member) receiveBase(message *raftMessage) {
 		return
 	}
 	m.offeredBase = base.Index
-	if g.feed.SkipEmptyEntries(g.durableIndex) < base.Index {
+	if g.entryCache.SkipEmptyEntries(g.durableIndex) < base.Index {
 		return
 	}
 	state := m.log.getBaseRecord()
@@ -174,9 +174,9 @@ func (m *member) receiveBase(message *raftMessage) {
 	m.restartNode()
 }
 
-// isCatchingUp reports whether the leader's appends cannot extend the feed.
+// isCatchingUp reports whether the leader's appends cannot extend the entry cache.
 func (m *member) isCatchingUp() bool {
-	return m.log.committedIndex < max(m.offeredBase, 1) || m.group.feed.GetLastIndex() < m.log.base.Index
+	return m.log.committedIndex < max(m.offeredBase, 1) || m.group.entryCache.GetLastIndex() < m.log.base.Index
 }
 
 func (m *member) advance() {
@@ -186,7 +186,7 @@ func (m *member) advance() {
 		m.leadership.advance()
 		m.processReady()
 	}
-	entries := m.log.getCommittedAfter(g.feed.GetLastIndex())
+	entries := m.log.getCommittedAfter(g.entryCache.GetLastIndex())
 	for l := m.leadership; l != nil && len(entries) > 0 && entries[len(entries)-1].Index > l.releasedIndex; {
 		entries = entries[:len(entries)-1]
 	}
@@ -253,7 +253,7 @@ func (m *member) appendToLog(request *raftpb.Message) {
 	}
 }
 
-// commitEntries applies membership changes. The state machine gets its entries through the feed.
+// commitEntries applies membership changes. The state machine gets its entries through the entry cache.
 func (m *member) commitEntries(request *raftpb.Message) {
 	for i := range request.Entries {
 		entry := &request.Entries[i]

@@ -96,9 +96,9 @@ func findMember(members []uint64, node clusterid.NodeID) uint64 {
 	return 0
 }
 
-// announcePresence asks to join, or whether this member has been removed.
-func (m *member) announcePresence() {
-	g, announcement := m.group, &presence{member: m.id}
+// sendMembershipProbes asks to join, or whether this member has been removed.
+func (m *member) sendMembershipProbes() {
+	g, announcement := m.group, &membershipProbe{member: m.id}
 	if m.log.hasMember(m.id) || m.isRemoved {
 		announcement.includedAt = m.log.committedIndex
 	} else if !g.isListedAsVoter(getNode(m.id)) {
@@ -113,7 +113,7 @@ func (m *member) announcePresence() {
 	}
 }
 
-func (m *member) handlePresence(announcement *presence) {
+func (m *member) handleMembershipProbe(announcement *membershipProbe) {
 	switch node := getNode(announcement.member); {
 	case m.log.hasMember(announcement.member):
 	case announcement.includedAt == 0:
@@ -277,7 +277,7 @@ func (l *leadership) announceLeader() {
 	for _, node := range g.placement.Voters {
 		if findMember(l.member.log.getVoters(), node) == 0 {
 			header := shipping.Header{Leader: g.Leader(), LeaderTerm: l.term}
-			g.publisher.Host.SendShipment(node, g.id, shipping.Shipment{Header: header})
+			g.publisher.Host.SendEntryBatch(node, g.id, shipping.EntryBatch{Header: header})
 		}
 	}
 }

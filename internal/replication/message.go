@@ -15,8 +15,8 @@ import (
 type envelope struct {
 	sender diskProgress
 	// startSequence is the last log frame that the sender found on its disk when its process started.
-	startSequence  uint64
-	unprovenStarts []processStart
+	startSequence    uint64
+	unverifiedStarts []processStart
 	// mirrorSequence numbers the envelopes that travel on two paths; it is zero on the others.
 	mirrorSequence uint64
 	messages       []message
@@ -25,7 +25,7 @@ type envelope struct {
 func (e *envelope) Code(c *codec.Codec) {
 	e.sender.Code(c)
 	codec.Uint(c, &e.startSequence)
-	codec.Messages(c, &e.unprovenStarts)
+	codec.Messages(c, &e.unverifiedStarts)
 	codec.Uint(c, &e.mirrorSequence)
 	codec.Messages(c, &e.messages)
 }
@@ -34,9 +34,9 @@ type messageKind uint8
 
 const (
 	kindRaft messageKind = iota
-	kindShipment
+	kindEntryBatch
 	kindSubscription
-	kindPresence
+	kindMembershipProbe
 	kindRemoval
 	kindLagReport
 	kindDiskCheckResult
@@ -50,9 +50,9 @@ const (
 
 var messageConstructors = [...]func() messageBody{
 	kindRaft:             func() messageBody { return new(raftMessage) },
-	kindShipment:         func() messageBody { return new(shipment) },
+	kindEntryBatch:       func() messageBody { return new(entryBatch) },
 	kindSubscription:     func() messageBody { return new(subscription) },
-	kindPresence:         func() messageBody { return new(presence) },
+	kindMembershipProbe:  func() messageBody { return new(membershipProbe) },
 	kindRemoval:          func() messageBody { return new(removal) },
 	kindLagReport:        func() messageBody { return new(lagReport) },
 	kindDiskCheckResult:  func() messageBody { return new(diskCheckResult) },
@@ -189,9 +189,9 @@ func (g *leaseGrant) Code(c *codec.Codec) {
 	g.published.Code(c)
 }
 
-type shipment struct{ shipping.Shipment }
+type entryBatch struct{ shipping.EntryBatch }
 
-func (*shipment) getKind() messageKind { return kindShipment }
+func (*entryBatch) getKind() messageKind { return kindEntryBatch }
 
 type subscription struct{ shipping.Subscription }
 
@@ -223,16 +223,16 @@ func (r *copyState) Code(c *codec.Codec) {
 	codec.Uint(c, &r.committed.index)
 }
 
-// presence is sent to the voters by a member that no leader contacts.
-type presence struct {
+// membershipProbe is sent to the voters by a member that no leader contacts.
+type membershipProbe struct {
 	member uint64
 	// includedAt is a committed index whose configuration includes member, or zero to ask to join.
 	includedAt uint64
 }
 
-func (*presence) getKind() messageKind { return kindPresence }
+func (*membershipProbe) getKind() messageKind { return kindMembershipProbe }
 
-func (p *presence) Code(c *codec.Codec) {
+func (p *membershipProbe) Code(c *codec.Codec) {
 	codec.Uint(c, &p.member)
 	codec.Uint(c, &p.includedAt)
 }
@@ -272,12 +272,12 @@ func (v *diskCheckResult) Code(c *codec.Codec) {
 
 // logEndRequest is sent by a recovered member that is not yet verified.
 type logEndRequest struct {
-	provenProcesses []uint32 // from Manager.listProvenProcesses
+	verifiedProcesses []uint32 // from Manager.listVerifiedProcesses
 }
 
 func (*logEndRequest) getKind() messageKind { return kindLogEndRequest }
 
-func (r *logEndRequest) Code(c *codec.Codec) { codec.Slice(c, &r.provenProcesses, codec.Uint) }
+func (r *logEndRequest) Code(c *codec.Codec) { codec.Slice(c, &r.verifiedProcesses, codec.Uint) }
 
 // logEndReply describes the sender's Raft log; it is zero if there is none.
 type logEndReply struct {

@@ -13,7 +13,7 @@ import (
 // VerifyOnlyCopy returns an error if the log in directory, or the store whose checkpoints are at storedIndexes,
 // provably lacks data that had been synced. It changes nothing. No peer can tell a group's only voter of such a loss.
 func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, storedIndexes map[clusterid.GroupID]uint64) error {
-	r := newRecovery()
+	r := newLogReplay()
 	lastSequence, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame)
 	if err != nil {
 		return err

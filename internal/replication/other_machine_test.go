@@ -97,7 +97,7 @@ func TestS12VoterRefutesTheMarkerOfALongerOriginal(t *testing.T) {
 		afterConfirmation  func(*cluster)
 	}{
 		"one start":       {1, func(*cluster) {}},
-		"repeated starts": {maxAncestryLength + 1, func(*cluster) {}},
+		"repeated starts": {maxIncarnationHistoryLength + 1, func(*cluster) {}},
 		"truncated log": {1, func(c *cluster) {
 			c.write(regionalGroup, 20, 10_000)
 			c.waitForReplicas(regionalGroup, threeVoters...)

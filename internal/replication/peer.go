@@ -71,7 +71,7 @@ func (m *Manager) send(to clusterid.NodeID, stream streamKind, group clusterid.G
 
 func (m *Manager) flushOutbox(box *outbox) {
 	m.outgoing = envelope{
-		sender: m.getDiskProgress(), startSequence: m.startSequence, unprovenStarts: m.unprovenStarts,
+		sender: m.getDiskProgress(), startSequence: m.startSequence, unverifiedStarts: m.unverifiedStarts,
 		messages: box.messages,
 	}
 	if box.stream == mirroredStream {
@@ -136,7 +136,7 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		m.detectLostMember(message.group, body)
 	case *copyStateRequest:
 		m.handleCopyStateRequest(from.id, message.group)
-	case *shipment, *copyState:
+	case *entryBatch, *copyState:
 		if w := m.witnesses[message.group]; w != nil {
 			w.handleMessage(from.id, body)
 		}
@@ -172,14 +172,14 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		if g.member != nil {
 			g.member.copiedEnds[from.id] = body.committed
 		}
-	case *shipment:
-		g.handleShipment(from.id, &body.Shipment)
+	case *entryBatch:
+		g.handleEntryBatch(from.id, &body.EntryBatch)
 		return applyInline
 	case *subscription:
 		g.handleSubscription(from.id, &body.Subscription)
-	case *presence:
+	case *membershipProbe:
 		if g.member != nil && getNode(body.member) == from.id {
-			g.member.handlePresence(body)
+			g.member.handleMembershipProbe(body)
 		}
 	case *removal:
 		if g.member != nil && g.member.id == body.member {

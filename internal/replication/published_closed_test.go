@@ -17,7 +17,7 @@ func TestS18NoReplicaIsClosedBeyondWhatTheLeaderReports(t *testing.T) {
 		g.claimMachine()
 		closed := leader.clock.Now()
 		g.getLeadership().propose(nil, closed)
-		g.isShipmentDue = true
+		g.isEntryBatchDue = true
 		g.markChanged()
 		g.manager.dispatchAndUnlock(applyInBackground)
 		defer func() {

@@ -116,7 +116,7 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	g.machine = m.config.OpenStateMachine(placement, g)
 	g.standby, _ = g.machine.(Standby)
 	index, err := g.machine.Restore(nil)
-	var synced shipping.Shipment
+	var synced shipping.EntryBatch
 	if err == nil && g.isGlobal() {
 		synced, err = m.readGlobalEntries(index)
 	}
@@ -130,14 +130,14 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	}
 	m.groups[id] = g
 	g.ctx, g.cancel = context.WithCancel(m.ctx)
-	g.feed, g.appliedIndex, g.durableIndex = shipping.NewFeed(index), index, min(index, durableIndex)
+	g.entryCache, g.appliedIndex, g.durableIndex = shipping.NewEntryCache(index), index, min(index, durableIndex)
 	log := m.unstartedLogs[id]
 	delete(m.storedGroups, id)
 	if log == nil && m.isInitialVoter(placement) {
 		log = m.createLog(id, makeMemberID(m.config.Node, m.disk), placement.InitialMembers)
 	}
 	if log != nil {
-		g.alignFeed(log)
+		g.alignEntryCache(log)
 		m.unstartedLogs[id] = log
 	} else {
 		g.appendLogTail(tail)
@@ -152,14 +152,14 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	return nil
 }
 
-// alignFeed makes an empty feed at the applied index continue into log, if the log reaches back that far.
-func (g *Group) alignFeed(log *raftLog) {
+// alignEntryCache makes an empty entry cache at the applied index continue into log, if the log reaches back that far.
+func (g *Group) alignEntryCache(log *raftLog) {
 	if g.appliedIndex < log.stateIndex || g.appliedIndex > log.hardState.Commit {
 		return
 	}
-	g.feed = shipping.NewFeed(min(g.appliedIndex, log.base.Index)) // subscribers may need the older entries
-	for g.feed.GetLastIndex() < log.base.Index {
-		g.feed.Append(nil)
+	g.entryCache = shipping.NewEntryCache(min(g.appliedIndex, log.base.Index)) // subscribers may need the older entries
+	for g.entryCache.GetLastIndex() < log.base.Index {
+		g.entryCache.Append(nil)
 	}
 }
 

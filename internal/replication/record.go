@@ -18,19 +18,19 @@ const (
 	recordDisk
 	recordProgress
 	recordCeiling
-	recordAncestry
+	recordIncarnationHistory
 	recordConfirmation
 )
 
 var recordConstructors = [...]func() record{
-	recordEntries:      func() record { return new(entriesRecord) },
-	recordBase:         func() record { return new(baseRecord) },
-	recordDiscard:      func() record { return new(discardRecord) },
-	recordDisk:         func() record { return new(diskRecord) },
-	recordProgress:     func() record { return new(progressRecord) },
-	recordCeiling:      func() record { return new(ceilingRecord) },
-	recordAncestry:     func() record { return new(ancestryRecord) },
-	recordConfirmation: func() record { return new(confirmationRecord) },
+	recordEntries:            func() record { return new(entriesRecord) },
+	recordBase:               func() record { return new(baseRecord) },
+	recordDiscard:            func() record { return new(discardRecord) },
+	recordDisk:               func() record { return new(diskRecord) },
+	recordProgress:           func() record { return new(progressRecord) },
+	recordCeiling:            func() record { return new(ceilingRecord) },
+	recordIncarnationHistory: func() record { return new(incarnationHistoryRecord) },
+	recordConfirmation:       func() record { return new(confirmationRecord) },
 }
 
 type record interface {
@@ -92,10 +92,10 @@ func (r *discardRecord) Code(c *codec.Codec) { codec.Uint(c, &r.group) }
 
 // diskRecord holds the persistent part of a diskIdentity. It is repeated before each truncation.
 type diskRecord struct {
-	node          clusterid.NodeID
-	disk          uint32
-	provenProcess uint64
-	joinedGroups  []clusterid.GroupID
+	node            clusterid.NodeID
+	disk            uint32
+	verifiedProcess uint64
+	joinedGroups    []clusterid.GroupID
 }
 
 func (*diskRecord) getKind() recordKind { return recordDisk }
@@ -103,7 +103,7 @@ func (*diskRecord) getKind() recordKind { return recordDisk }
 func (r *diskRecord) Code(c *codec.Codec) {
 	codec.Uint(c, &r.node)
 	codec.Uint(c, &r.disk)
-	codec.Uint(c, &r.provenProcess)
+	codec.Uint(c, &r.verifiedProcess)
 	codec.Slice(c, &r.joinedGroups, codec.Uint)
 }
 

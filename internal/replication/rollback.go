@@ -37,15 +37,15 @@ type diskIdentity struct {
 	// joinedGroups holds every group in which this node has had a member. It never becomes an initial
 	// voter of one of them again.
 	joinedGroups map[clusterid.GroupID]bool
-	// provenProcess equals process once the log is known to be current, and is zero until then.
-	provenProcess uint64
-	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
-	unprovenStarts []processStart
-	// recentStarts lists the latest earlier processes of the log, proven or not, oldest first.
+	// verifiedProcess equals process once the log is known to be current, and is zero until then.
+	verifiedProcess uint64
+	// unverifiedStarts lists the earlier processes since the log was last known to be current, oldest first.
+	unverifiedStarts []processStart
+	// recentStarts lists the latest earlier processes of the log, verified or not, oldest first.
 	recentStarts []processStart
-	// recoveredEnd is the end of the log that this process found.
-	recoveredEnd StopRecord
-	stopRecord   stopRecordState
+	// replayedEnd is the end of the log that this process found.
+	replayedEnd StopRecord
+	stopRecord  stopRecordState
 	// awaitsStartRecord is set until the global group has stored the start of this process.
 	awaitsStartRecord bool
 	observerNodes     []clusterid.NodeID
@@ -187,7 +187,7 @@ func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
 	from.hasAcceptedDisk = !incoming.isRolledBack
 	if incoming.isRolledBack {
 		m.abandonDisk("a peer remembers log frames that are missing", from.id)
-	} else if incoming.isProofRefuted && m.provenProcess != 0 {
+	} else if incoming.isProofRefuted && m.verifiedProcess != 0 {
 		m.revokeProof()
 	}
 }
@@ -214,13 +214,13 @@ func (m *Manager) abandonDisk(reason string, observer clusterid.NodeID) {
 
 func (m *Manager) drawDiskIdentity() {
 	m.disk, m.process, m.isNewDisk = drawIdentity(), drawIdentity(), true
-	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
+	m.verifiedProcess, m.unverifiedStarts = uint64(m.process), nil
 	m.config.WitnessMarker.revokeProof()
 }
 
 func (m *Manager) addDiskRecord() {
-	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.provenProcess, slices.Sorted(maps.Keys(m.joinedGroups))})
-	m.addAncestryRecord()
+	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.verifiedProcess, slices.Sorted(maps.Keys(m.joinedGroups))})
+	m.addIncarnationHistoryRecord()
 }
 
 // addProgressRecords saves the observed peers' progress that has changed.

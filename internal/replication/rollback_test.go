@@ -338,7 +338,7 @@ func (c *cluster) restoreUndetectably(id clusterid.NodeID, older *vfs.MemFS) {
 	for lost := n.marker.sequence.Load(); n.marker.sequence.Load() <= lost; c.crash(id) {
 		c.start(id)
 	}
-	for range maxAncestryLength {
+	for range maxIncarnationHistoryLength {
 		c.start(id)
 		c.crash(id)
 	}

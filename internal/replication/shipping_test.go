@@ -101,7 +101,7 @@ func TestDeposedLeaderIgnoresShipments(t *testing.T) {
 		c.isolate(1)
 		expected := c.getStatus(1, regionalGroup).CommittedIndex
 		c.inspectGroup(1, regionalGroup, func(g *Group) {
-			g.handleShipment(2, &shipping.Shipment{
+			g.handleEntryBatch(2, &shipping.EntryBatch{
 				PreviousIndex: expected, Entries: [][]byte{nil}, Header: shipping.Header{Leader: 2, LeaderTerm: g.leaderTerm + 1},
 			})
 		})

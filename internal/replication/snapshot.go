@@ -44,7 +44,7 @@ type snapshotFetch struct {
 	isFetching       bool
 	failedFetchCount int
 	nextFetchAt      time.Duration
-	// refusedAtIndex is the end of the feed when Standby.AcceptsSnapshot last refused one, or zero.
+	// refusedAtIndex is the end of the entry cache when Standby.AcceptsSnapshot last refused one, or zero.
 	refusedAtIndex uint64
 }
 
@@ -218,7 +218,7 @@ func (g *Group) startSnapshotFetch(source clusterid.NodeID) {
 			if errors.Is(err, errRebuildRequired) {
 				g.startRebuild()
 			} else if errors.Is(err, errAboveFrontier) {
-				g.refusedAtIndex = g.feed.GetLastIndex()
+				g.refusedAtIndex = g.entryCache.GetLastIndex()
 			} else if errors.Is(err, errSnapshotTooLarge) {
 				g.nextFetchAt = m.now + snapshotRetryDelay<<min(g.failedFetchCount, maxDiskRetryDoublings)
 			}

@@ -1,7 +1,7 @@
 // Package replication keeps the replicas of a node's groups in step: Raft among voters, leader
 // leases, log shipping to read replicas, snapshots, and recovery from a lost or outdated disk.
 //
-// Every replica has a feed, the recent committed entries of its group. The feed is filled by a Raft
+// Every replica has an entry cache, the recent committed entries of its group. The entry cache is filled by a Raft
 // member (member.go), by subscriptions to other replicas (subscription.go), or by both, and is consumed
 // by the state machine (executor.go) and by the replica's own subscribers. Package shipping has that protocol.
 // A witness (witness.go) subscribes likewise, but only syncs the entries.

@@ -62,8 +62,8 @@ func (m *Manager) GetStatus() []GroupStatus {
 func (g *Group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, Role: RoleReadReplica, Leader: g.Leader(), Term: g.leaderTerm,
-		CommittedIndex: g.feed.GetLastIndex(), AppliedIndex: g.appliedIndex, Closed: g.appliedClosed,
-		DurableIndex: g.durableIndex, NeedsSnapshot: g.refusedAtIndex != 0 && g.refusedAtIndex == g.feed.GetLastIndex(),
+		CommittedIndex: g.entryCache.GetLastIndex(), AppliedIndex: g.appliedIndex, Closed: g.appliedClosed,
+		DurableIndex: g.durableIndex, NeedsSnapshot: g.refusedAtIndex != 0 && g.refusedAtIndex == g.entryCache.GetLastIndex(),
 	}
 	switch m := g.member; {
 	case m == nil:

@@ -15,7 +15,7 @@ import (
 // replaces the record by one that names its process, and a log that lacks that process loses its marker's proof.
 // That also exposes a copy that has voted in a group which was created after its start.
 
-// unknownSequence is the end of the log of a process that has not stopped with a proven disk. No log reaches it.
+// unknownSequence is the end of the log of a process that has not stopped with a verified disk. No log reaches it.
 const unknownSequence = math.MaxUint64
 
 // StopRecord is the end of a log at a clean stop. The zero value proves nothing.
@@ -53,10 +53,10 @@ func (m *Manager) StopCleanly() StopRecord {
 	m.lock()
 	defer m.mu.Unlock()
 	m.config.LogMarker.process.Or(markerHasStopRecord)
-	if m.provenProcess == 0 {
+	if m.verifiedProcess == 0 {
 		return StopRecord{uint64(m.process), unknownSequence}
 	}
-	return StopRecord{m.provenProcess, m.writer.durableSequence}
+	return StopRecord{m.verifiedProcess, m.writer.durableSequence}
 }
 
 // PrepareStartRecord returns the record that replaces previous in the commit that consumes it. If previous is from
@@ -64,7 +64,7 @@ func (m *Manager) StopCleanly() StopRecord {
 func (m *Manager) PrepareStartRecord(previous StopRecord) StopRecord {
 	m.lock()
 	defer m.mu.Unlock()
-	if refutesProof(uint32(previous.process), m.listProvenProcesses()) {
+	if refutesProof(uint32(previous.process), m.listVerifiedProcesses()) {
 		m.revokeProof()
 	}
 	return StopRecord{uint64(m.process), unknownSequence}
@@ -75,7 +75,7 @@ func (m *Manager) ConsumeStopRecord(record StopRecord) {
 	m.lock()
 	defer m.mu.Unlock()
 	m.stopRecord, m.awaitsStartRecord = stopRecordAbsent, false
-	if record.isReachedBy(m.recoveredEnd) {
+	if record.isReachedBy(m.replayedEnd) {
 		m.stopRecord = stopRecordMatched
 	}
 }
@@ -85,10 +85,10 @@ func (m *member) awaitsStopRecord() bool {
 	return m.manager.stopRecord == stopRecordPending && isRecovered && !m.group.isGlobal()
 }
 
-// isDiskSuspect reports whether the member's state may be older than what it has acknowledged.
-func (m *member) isDiskSuspect() bool {
-	isProvenByRecord := m.manager.stopRecord == stopRecordMatched && !m.group.isGlobal()
-	return m.manager.provenProcess == 0 && !isProvenByRecord || m.mayHaveVotedOnAnotherCopy()
+// isDiskUnverified reports whether the member's state may be older than what it has acknowledged.
+func (m *member) isDiskUnverified() bool {
+	isVerifiedByRecord := m.manager.stopRecord == stopRecordMatched && !m.group.isGlobal()
+	return m.manager.verifiedProcess == 0 && !isVerifiedByRecord || m.mayHaveVotedOnAnotherCopy()
 }
 
 // mayHaveVotedOnAnotherCopy reports whether the member is an initial voter without entries, whose node has not yet

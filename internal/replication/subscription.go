@@ -29,8 +29,8 @@ func (h *shippingHost) IsInLocalRegion(node clusterid.NodeID) bool {
 	return h.manager.isInLocalRegion(node)
 }
 
-func (h *shippingHost) SendShipment(to clusterid.NodeID, group clusterid.GroupID, outgoing shipping.Shipment) {
-	h.manager.send(to, logStream, group, &shipment{outgoing}, outgoing.GetDataSize())
+func (h *shippingHost) SendEntryBatch(to clusterid.NodeID, group clusterid.GroupID, outgoing shipping.EntryBatch) {
+	h.manager.send(to, logStream, group, &entryBatch{outgoing}, outgoing.GetDataSize())
 }
 
 func (h *shippingHost) SendSubscription(to clusterid.NodeID, group clusterid.GroupID, request shipping.Subscription) {
@@ -43,37 +43,37 @@ type shippingState struct {
 	subscriber shipping.Subscriber
 	pacer      shipping.Pacer
 
-	// While isShipmentDue is set, a regional leader ships once its feed reaches shipmentIndex.
-	isShipmentDue bool
-	shipmentIndex uint64
+	// While isEntryBatchDue is set, a regional leader ships once its entry cache reaches entryBatchIndex.
+	isEntryBatchDue bool
+	entryBatchIndex uint64
 	// activeUntil follows a write, and readUntil a fresh read on this replica or on one that it feeds.
 	activeUntil, readUntil time.Duration
-	// fedByWitnessUntil follows a shipment to this node's witness that has left the replica current.
+	// fedByWitnessUntil follows an entry batch to this node's witness that has left the replica current.
 	fedByWitnessUntil time.Duration
-	// shippedClosed is the highest closed timestamp of any shipment, whether or not the feed has reached it.
+	// shippedClosed is the highest closed timestamp of any entry batch, whether or not the entry cache has reached it.
 	shippedClosed hlc.Timestamp
 }
 
 func (g *Group) initializeShipping() {
 	host := g.manager.getShippingHost()
-	g.pacer = shipping.Pacer{Host: host, Feed: &g.feed}
+	g.pacer = shipping.Pacer{Host: host, EntryCache: &g.entryCache}
 	g.publisher = shipping.Publisher{
-		Host: host, Group: g.id, Feed: &g.feed, Pacer: &g.pacer,
-		GetHeader: g.getShipmentHeader, GetInterval: g.getShipmentInterval,
+		Host: host, Group: g.id, EntryCache: &g.entryCache, Pacer: &g.pacer,
+		GetHeader: g.getEntryBatchHeader, GetInterval: g.getEntryBatchInterval,
 	}
 	g.subscriber = shipping.Subscriber{
-		Host: host, Node: g.manager.config.Node, Group: g.id, GetLastIndex: g.feed.GetLastIndex, HasReaders: g.hasReaders,
+		Host: host, Node: g.manager.config.Node, Group: g.id, GetLastIndex: g.entryCache.GetLastIndex, HasReaders: g.hasReaders,
 	}
 }
 
-func (g *Group) getShipmentHeader() shipping.Header {
+func (g *Group) getEntryBatchHeader() shipping.Header {
 	return shipping.Header{
 		Closed: g.closed, Leader: g.Leader(), LeaderTerm: g.leaderTerm,
-		CommittedIndex: max(g.feed.GetLastIndex(), g.shippedCommittedIndex), CommittedTerm: g.committedTerm,
+		CommittedIndex: max(g.entryCache.GetLastIndex(), g.shippedCommittedIndex), CommittedTerm: g.committedTerm,
 	}
 }
 
-func (g *Group) getShipmentInterval(hasReaders, isWitness bool) time.Duration {
+func (g *Group) getEntryBatchInterval(hasReaders, isWitness bool) time.Duration {
 	switch now := g.manager.now; {
 	case hasReaders && now < g.activeUntil && g.manager.config.IsBusy():
 		return busyReadCloseInterval
@@ -85,17 +85,17 @@ func (g *Group) getShipmentInterval(hasReaders, isWitness bool) time.Duration {
 	return idleCloseInterval
 }
 
-// scheduleShipment lets a shipment wait for the entry at index, so that it carries the newest closed timestamp. If the
+// scheduleEntryBatch lets an entry batch wait for the entry at index, so that it carries the newest closed timestamp. If the
 // previous one still waits, both leave at once with the entries that have committed.
-func (g *Group) scheduleShipment(index uint64) {
-	if g.isShipmentDue {
+func (g *Group) scheduleEntryBatch(index uint64) {
+	if g.isEntryBatchDue {
 		index = 0
 	}
-	g.isShipmentDue, g.shipmentIndex = true, index
+	g.isEntryBatchDue, g.entryBatchIndex = true, index
 }
 
-// pacesShipments is true of a regional leader. The input of any other replica is already paced.
-func (g *Group) pacesShipments() bool { return !g.isGlobal() && g.getLeadership() != nil }
+// pacesEntryBatches is true of a regional leader. The input of any other replica is already paced.
+func (g *Group) pacesEntryBatches() bool { return !g.isGlobal() && g.getLeadership() != nil }
 
 func (g *Group) hasReaders() bool { return g.manager.now < g.readUntil }
 
@@ -140,7 +140,7 @@ func (g *Group) getPathCount() int {
 		return 1
 	case g.receivesAppends() && g.isGlobal() && !g.isListedAsVoter(g.manager.config.Node):
 		return 1 // The appends end without notice when this voter is removed, and its node's commits need the log.
-	case g.receivesAppends() || g.isFedByWitness() || g.isApplyPaused() && g.isFeedFull():
+	case g.receivesAppends() || g.isFedByWitness() || g.isApplyPaused() && g.isEntryCacheFull():
 		return 0
 	case g.isGlobal() || len(g.subscriber.LocalRelays) > 0: // a paused relay must not stall the replicas behind it
 		return 2
@@ -149,20 +149,20 @@ func (g *Group) getPathCount() int {
 	}
 }
 
-// receivesAppends reports whether this is a member whose feed a leader extends.
+// receivesAppends reports whether this is a member whose entry cache a leader extends.
 func (g *Group) receivesAppends() bool {
 	return g.member != nil && g.manager.now < g.member.contactUntil && !g.member.isCatchingUp()
 }
 
 func (g *Group) isFedByWitness() bool { return g.manager.now < g.fedByWitnessUntil }
 
-func (g *Group) isFeedFull() bool {
+func (g *Group) isEntryCacheFull() bool {
 	return !g.hasMemoryForEntries() || g.getUnappliedSize() > maxPausedUnappliedSize && g.isApplyPaused()
 }
 
-// handleShipment accepts entries from any replica, since they are committed. That includes those for this node's
+// handleEntryBatch accepts entries from any replica, since they are committed. That includes those for this node's
 // witness, so that a current replica needs no subscription of its own.
-func (g *Group) handleShipment(from clusterid.NodeID, incoming *shipping.Shipment) {
+func (g *Group) handleEntryBatch(from clusterid.NodeID, incoming *shipping.EntryBatch) {
 	m := g.manager
 	if incoming.Leader != m.config.Node {
 		g.observeLeader(incoming.Leader, incoming.LeaderTerm)
@@ -174,27 +174,27 @@ func (g *Group) handleShipment(from clusterid.NodeID, incoming *shipping.Shipmen
 	g.shippedClosed = max(g.shippedClosed, incoming.Closed.Timestamp)
 	g.shippedCommittedIndex = max(g.shippedCommittedIndex, incoming.CommittedIndex)
 	g.committedTerm = max(g.committedTerm, incoming.CommittedTerm)
-	lastIndex := g.feed.GetLastIndex()
-	if incoming.PreviousIndex <= lastIndex && !g.hasSpaceForShipment(incoming) {
+	lastIndex := g.entryCache.GetLastIndex()
+	if incoming.PreviousIndex <= lastIndex && !g.hasSpaceForEntryBatch(incoming) {
 		g.startSnapshotFetch(from) // It omits deleted rows, and can replace the old ones.
 		return
 	}
 	g.appendShipped(incoming)
 	switch {
 	case !incoming.IsForWitness:
-		if g.subscriber.RecordShipment(from, incoming, lastIndex) {
+		if g.subscriber.RecordEntryBatch(from, incoming, lastIndex) {
 			g.fetchDroppedEntries(from, incoming.BaseIndex)
 		}
-	case isCurrent && from == incoming.Leader && g.feed.GetLastIndex() >= incoming.CommittedIndex:
+	case isCurrent && from == incoming.Leader && g.entryCache.GetLastIndex() >= incoming.CommittedIndex:
 		g.fedByWitnessUntil = m.now + shipping.StallTimeout + m.config.Transport.RoundTrip(from)
 	}
 }
 
 // appendShipped drops the entries if memory is short. That leaves a gap, which a rewind fills.
-func (g *Group) appendShipped(incoming *shipping.Shipment) {
+func (g *Group) appendShipped(incoming *shipping.EntryBatch) {
 	g.pendingClosed.Push(incoming.Closed)
-	if !g.isFeedFull() {
-		for _, data := range incoming.GetEntriesAfter(g.feed.GetLastIndex()) {
+	if !g.isEntryCacheFull() {
+		for _, data := range incoming.GetEntriesAfter(g.entryCache.GetLastIndex()) {
 			g.appendCommitted(data)
 		}
 	}

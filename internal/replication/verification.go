@@ -46,7 +46,7 @@ func (e logEnd) isBefore(other logEnd) bool {
 
 // maybeProveDisk records that the disk has proved to be current in every group.
 func (m *Manager) maybeProveDisk() {
-	if m.provenProcess != 0 || !m.isTopologyConfirmed || len(m.unstartedLogs) > 0 {
+	if m.verifiedProcess != 0 || !m.isTopologyConfirmed || len(m.unstartedLogs) > 0 {
 		return
 	}
 	for _, g := range m.groups {
@@ -54,16 +54,16 @@ func (m *Manager) maybeProveDisk() {
 			return
 		}
 	}
-	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
+	m.verifiedProcess, m.unverifiedStarts = uint64(m.process), nil
 	m.addDiskRecord()
 }
 
 func (m *member) requestLogEnd(node clusterid.NodeID) {
-	m.group.sendControl(node, &logEndRequest{m.manager.listProvenProcesses()})
+	m.group.sendControl(node, &logEndRequest{m.manager.listVerifiedProcesses()})
 }
 
 func (m *Manager) handleLogEndRequest(from *peer, group clusterid.GroupID, request *logEndRequest) {
-	if refutesProof(from.getConfirmedProcess(), request.provenProcesses) {
+	if refutesProof(from.getConfirmedProcess(), request.verifiedProcesses) {
 		// The confirmation stays until the requester has given up its proof, since it may crash before that.
 		m.send(from.id, controlStream, 0, &diskCheckResult{process: from.progress.process, isProofRefuted: true}, 0)
 		return
@@ -105,7 +105,7 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 		}
 		return
 	}
-	if m.isDiskSuspect() {
+	if m.isDiskUnverified() {
 		m.reportedVoters.merge(reply.voters)
 		m.minVoterCount = min(m.minVoterCount, len(reply.voters.committedVoters))
 	}
@@ -127,7 +127,7 @@ func (m *member) isConfirmedByLeader() bool {
 	if !slices.Contains(m.leaderVoters, getNode(m.id)) {
 		voterCount++ // The member may be promoted.
 	}
-	if m.isDiskSuspect() {
+	if m.isDiskUnverified() {
 		return voterCount >= 2*(unresponsiveCount+1)
 	}
 	return len(m.leaderVoters) > 0 && voterCount > 2*unresponsiveCount
@@ -173,7 +173,7 @@ func (m *member) requestDiskChecks(t tick) {
 		m.group.logger.Warn(
 			"not voting until other nodes confirm that this disk is current; start them, or run "+
 				"regionsql region recover if they are lost",
-			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskSuspect())
+			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskUnverified())
 	}
 }
 
@@ -213,14 +213,14 @@ func (m *member) verifyDisk() bool {
 // toleratesUnresponsive reports whether unresponsiveCount voters can be ignored. For a suspect disk, they and this
 // member must not make a quorum, even after the removal of a voter that the others have not yet applied.
 func (m *member) toleratesUnresponsive(unresponsiveCount int) bool {
-	return !m.isDiskSuspect() || 2*(unresponsiveCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
+	return !m.isDiskUnverified() || 2*(unresponsiveCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
 }
 
 // canElect reports whether a log that ends at end has every entry that this member may have acknowledged and lost.
 // Any member's log passes once it has caught up with a leader.
 func (m *member) canElect(end logEnd) bool {
 	for _, reported := range m.logEnds {
-		if end.isBefore(reported) && (m.isDiskSuspect() || m.manager.now < m.verifiedAt+logEndTimeout) {
+		if end.isBefore(reported) && (m.isDiskUnverified() || m.manager.now < m.verifiedAt+logEndTimeout) {
 			return false
 		}
 	}

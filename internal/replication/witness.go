@@ -34,7 +34,7 @@ type groupWitness struct {
 	leader        clusterid.NodeID
 	leaderTerm    uint64
 	isFetching    bool
-	// nextSyncAt ends the period in which the shipments for readers cause no sync.
+	// nextSyncAt ends the period in which the entry batches for readers cause no sync.
 	nextSyncAt time.Duration
 	replies    map[clusterid.NodeID]copyState
 }
@@ -151,7 +151,7 @@ func (m *Manager) describeCopies(id clusterid.GroupID) *copyState {
 	progress, g := m.witnessStore.GetProgress(id), m.groups[id]
 	reply := &copyState{witnessedClosed: progress.Closed, committed: logEnd{progress.CommittedTerm, progress.LastIndex}}
 	if g != nil && !g.isFenced {
-		reply.committed = logEnd{max(progress.CommittedTerm, g.committedTerm), max(progress.LastIndex, g.feed.GetLastIndex())}
+		reply.committed = logEnd{max(progress.CommittedTerm, g.committedTerm), max(progress.LastIndex, g.entryCache.GetLastIndex())}
 	}
 	// A replica that does not know its role yet does not obey X3.
 	if g != nil && g.isListedAsStandby() {
@@ -169,14 +169,14 @@ func (w *groupWitness) handleMessage(from clusterid.NodeID, body messageBody) {
 	case *copyState:
 		w.replies[from] = *body
 		w.manager.witnessStore.SetCheckpoints(w.placement.ID, w.listCheckpoints()...)
-	case *shipment:
+	case *entryBatch:
 		if body.IsForWitness && w.isListed() {
-			w.handleShipment(from, &body.Shipment)
+			w.handleEntryBatch(from, &body.EntryBatch)
 		}
 	}
 }
 
-func (w *groupWitness) handleShipment(from clusterid.NodeID, incoming *shipping.Shipment) {
+func (w *groupWitness) handleEntryBatch(from clusterid.NodeID, incoming *shipping.EntryBatch) {
 	if incoming.Leader != 0 && incoming.LeaderTerm >= w.leaderTerm {
 		w.leader, w.leaderTerm = incoming.Leader, incoming.LeaderTerm
 	}
@@ -184,17 +184,17 @@ func (w *groupWitness) handleShipment(from clusterid.NodeID, incoming *shipping.
 	if incoming.PreviousIndex <= lastIndex && !incoming.IsTrimmed() {
 		w.appendShipped(incoming)
 	}
-	if w.subscriber.RecordShipment(from, incoming, lastIndex) {
+	if w.subscriber.RecordEntryBatch(from, incoming, lastIndex) {
 		w.fetchDroppedEntries(incoming.BaseIndex)
 	}
 }
 
 // appendShipped starts a new range if incoming does not continue the log. If the store refuses the entries, the
-// next shipment reveals a gap, which a rewind fills.
-func (w *groupWitness) appendShipped(incoming *shipping.Shipment) (isAccepted bool) {
+// next entry batch reveals a gap, which a rewind fills.
+func (w *groupWitness) appendShipped(incoming *shipping.EntryBatch) (isAccepted bool) {
 	lastIndex := max(w.lastIndex, incoming.GetLastIndex())
 	w.pendingClosed.Push(incoming.Closed)
-	// The readers of this node's replica raise the rate of shipments, but the frontier needs only writeCloseInterval.
+	// The readers of this node's replica raise the rate of entry batches, but the frontier needs only writeCloseInterval.
 	now := w.manager.now
 	isDeferred := now < w.nextSyncAt && !w.isFetching && w.subscriber.HasReaders()
 	if !isDeferred {

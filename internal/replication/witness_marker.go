@@ -38,10 +38,10 @@ func (m *Manager) mayReportAsWitness() bool {
 	return m.stopRecord != stopRecordPending
 }
 
-// compareWitnessMarker must follow recoverLog, and precede the first sync of the witnessed logs.
+// compareWitnessMarker must follow replayLog, and precede the first sync of the witnessed logs.
 func (m *Manager) compareWitnessMarker() {
 	marker, lastSequence := m.config.WitnessMarker, m.witnessStore.GetSyncedSequence()
-	if m.provenProcess == 0 || lastSequence < marker.sequence.Load() {
+	if m.verifiedProcess == 0 || lastSequence < marker.sequence.Load() {
 		marker.revokeProof()
 	}
 	marker.sequence.Store(lastSequence)
@@ -50,7 +50,7 @@ func (m *Manager) compareWitnessMarker() {
 // maybeBoundWitnessSuspicion relies on S2: no regional leader has closed a timestamp over MaxOffset ahead of this clock.
 func (m *Manager) maybeBoundWitnessSuspicion() {
 	marker, clock := m.config.WitnessMarker, m.config.Clock
-	if marker.suspectThrough.Load() == 0 && clock.IsAnchored() && clock.IsTrusted() {
+	if marker.suspectThrough.Load() == 0 && clock.IsQuorumVerified() && clock.IsTrusted() {
 		marker.suspectThrough.Store(int64(clock.Physical().Add(clock.MaxOffset())))
 	}
 }

@@ -9,12 +9,12 @@ import (
 
 const clockMarkerInterval = 100 * time.Millisecond
 
-// maintainClockAnchor anchors the clock even if no client reads, and keeps its marker current, until ctx ends (S24).
+// maintainClockVerification verifies the clock even if no client reads, and keeps its marker current, until ctx ends (S24).
 // It also polls the clock's error bound.
-func (n *instance) maintainClockAnchor(ctx context.Context, l *layers) {
+func (n *instance) maintainClockVerification(ctx context.Context, l *layers) {
 	for {
 		n.recordKernelClockError(l.host.GetTopology())
-		if !n.Clock.IsAnchored() && n.Clock.Check() == nil {
+		if !n.Clock.IsQuorumVerified() && n.Clock.Check() == nil {
 			l.gateway.ConfirmClock()
 		}
 		if n.ClockMarker != nil {

@@ -89,7 +89,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	})
 	n.openGateway(self, l)
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
-	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })
+	n.startTask(func() error { return l.recovery.WatchClusterEpoch(n.ctx) })
 	n.openJobs(l)
 	n.openFeeds(l)
 	n.openHealthMonitor(l)

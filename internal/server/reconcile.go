@@ -68,7 +68,7 @@ func (n *instance) joinAndServe() error {
 	n.startInfallibleTask(l.placement.Run)
 	n.startInfallibleTask(l.health.Run)
 	n.startInfallibleTask(func(ctx context.Context) { n.trackFullDisks(ctx, l) })
-	n.startInfallibleTask(func(ctx context.Context) { n.maintainClockAnchor(ctx, l) })
+	n.startInfallibleTask(func(ctx context.Context) { n.maintainClockVerification(ctx, l) })
 	n.startInfallibleTask(func(ctx context.Context) { n.limitReadReplicas(ctx, l) })
 	n.Logger.Info("serving", "cluster", self.cluster, "node", self.node, "sql", n.SQLAddress, "http", n.HTTPAddress)
 	return n.followTopology(self, l, announced)

@@ -17,8 +17,8 @@ type GroupFence struct {
 	// Time identifies one attempt of the global group's recovery. For a retired regional group, it is the time of the
 	// retirement, or an earlier one if a release before 0.4.0 stored it.
 	Time hlc.Timestamp
-	// Lineage is the Time of the last attempt that was completed, or zero. It equals Time once the fence is lifted.
-	Lineage hlc.Timestamp
+	// ClusterEpoch is the Time of the last attempt that was completed, or zero. It equals Time once the fence is lifted.
+	ClusterEpoch hlc.Timestamp
 }
 
 func (f *GroupFence) GetKey() []byte             { return makeKey(kindGroupFence, uint32(f.Group)) }
@@ -31,11 +31,13 @@ func (f *GroupFence) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Group)
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
-	codec.Int(c, &f.Lineage)
+	codec.Int(c, &f.ClusterEpoch)
 }
 
 // IsLifted reports whether the group runs again.
-func (f GroupFence) IsLifted() bool { return f.Group == clusterid.GlobalGroup && f.Lineage == f.Time }
+func (f GroupFence) IsLifted() bool {
+	return f.Group == clusterid.GlobalGroup && f.ClusterEpoch == f.Time
+}
 
 // IsFenced reports whether group has a fence that is not lifted.
 func (t *Topology) IsFenced(group clusterid.GroupID) bool {

@@ -69,12 +69,12 @@ type failureDetector struct {
 }
 
 type heartbeatReply struct {
-	IsAnchored bool
-	Physical   hlc.Timestamp
-	Trusted    bool
-	Spread     hlc.Spread
-	Quality    linkQuality
-	IsSlow     bool
+	IsQuorumVerified bool
+	Physical         hlc.Timestamp
+	Trusted          bool
+	Spread           hlc.Spread
+	Quality          linkQuality
+	IsSlow           bool
 	// LossToCaller is the loss of what the replying node sends to the caller.
 	LossToCaller lossRate
 }
@@ -87,7 +87,7 @@ func (r *heartbeatReply) Code(c *codec.Codec) {
 	r.Quality.Code(c)
 	codec.Bool(c, &r.IsSlow)
 	codec.Uint(c, &r.LossToCaller)
-	codec.Bool(c, &r.IsAnchored)
+	codec.Bool(c, &r.IsQuorumVerified)
 }
 
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
@@ -277,7 +277,7 @@ func (p *peer) measureClock() {
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
 			hlc.Measurement{
 				Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread,
-				IsAnchored: reply.IsAnchored,
+				IsQuorumVerified: reply.IsQuorumVerified,
 			})
 	})
 }
@@ -286,7 +286,7 @@ func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
 	reply := heartbeatReply{
 		Physical: clock.ReadWallClock(), Trusted: clock.IsTrusted(), Spread: clock.GetSpread(),
-		Quality: t.latency.getQuality(), IsSlow: t.latency.isSlow(), IsAnchored: clock.IsAnchored(),
+		Quality: t.latency.getQuality(), IsSlow: t.latency.isSlow(), IsQuorumVerified: clock.IsQuorumVerified(),
 	}
 	if request.connection != nil {
 		reply.LossToCaller = request.connection.traffic.loss.getRate()

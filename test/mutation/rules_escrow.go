@@ -24,7 +24,7 @@ var escrowMutations = []mutation{
 		"m.leadership.addUpcoming(committed)", ""},
 	{"kv/regional", "TestS17CommitKeepsItsLocksUntilItIsSettled", "kv/regional/dependency.go",
 		"committed.mayHaveDependencies = true", ""},
-	{"kv/regional", "TestS17CommitKeepsItsLocksUntilItIsSettled", "kv/regional/recovery.go",
+	{"kv/regional", "TestS17CommitKeepsItsLocksUntilItIsSettled", "kv/regional/resolution.go",
 		"!m.isSettled(commitTimestamp, now.Timestamp)", "false"},
 	{"kv/regional", "TestS17LoneParticipantReportsACommitOnlyWithoutDependencies", "kv/regional/dependency.go",
 		"!logged.needsLocks()", "true"},

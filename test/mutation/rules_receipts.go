@@ -4,7 +4,7 @@ var receiptMutations = []mutation{
 	{"kv/regional", "TestS28SuccessorHasTheReceiptOfAOnePhaseCommit", "kv/regional/attempt.go", "m.receipts.add(applied)", ""},
 	{"kv/regional", "TestS28LookupWaitsForAnUndecidedAttempt", "kv/regional/receipt.go", " || m.hasUndecidedReceipt(id)", ""},
 	{"kv/regional", "TestS28LookupFencesALatePrepare", "kv/regional/receipt.go",
-		"max(fences.inherited, fences.byGateway[id.Gateway])", "fences.inherited"},
+		"max(cutoffs.inherited, cutoffs.byGateway[id.Gateway])", "cutoffs.inherited"},
 	{"kv/regional", "TestS28SuccessorInheritsTheFences", "kv/regional/machine.go", "{inherited: now}", "{}"},
 	{"kv/regional", "TestS28SuccessorInheritsTheFences", "kv/regional/receipt.go", "now.Timestamp < id.SentAt || ", ""},
 	{"kv/regional", "TestS28DroppedReceiptProvesNoAbort", "kv/regional/receipt.go",

@@ -19,7 +19,7 @@ var sessionMutations = []mutation{
 		"s.writeGrant(txn, held, true)", "error(nil)"},
 	{"pgwire", "TestAdvisoryLocksExcludeWithoutAClockWait", "sql/sessionlock/grant.go", " || row == nil", " && row != nil"},
 	{"pgwire", "TestCommitInProgressDoesNotLandUnderATableLock", "sql/sessionlock/grant.go",
-		"writeFences(txn, held)", "error(nil)"},
+		"writeFencingTokens(txn, held)", "error(nil)"},
 	{"pgwire", "TestQueryThatWritesRunsOnceIfItsTriedLockIsTaken", "sql/sqltxn/retry.go",
 		"t.restore(start)", ""},
 	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/sqltxn/schema.go",

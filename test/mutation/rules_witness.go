@@ -2,7 +2,7 @@ package main
 
 var witnessMutations = []mutation{
 	{"replication", "TestX4RestartedNodeHasEveryGlobalEntryThatItApplied", "replication/executor.go",
-		"max(g.syncedIndex, g.appliedIndex)", "g.feed.GetLastIndex()"},
+		"max(g.syncedIndex, g.appliedIndex)", "g.entryCache.GetLastIndex()"},
 	{"replication", "TestX4RestartedNodeHasEveryGlobalEntryThatItApplied", "replication/reconcile.go",
 		"g.restoreGlobalEntries(&synced, log)", "_ = synced"},
 	{"replication/witness", "TestReportOmitsEntriesThatArriveDuringItsSync", "replication/witness/writer.go",

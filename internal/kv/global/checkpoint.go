@@ -17,10 +17,10 @@ type replicatedState struct {
 	// closed is the timestamp of the latest applied entry. Config.Closed follows it.
 	closed hlc.Timestamp
 	// recordLog lists records in timestamp order. Its elements are immutable.
-	records   map[protocol.TxnID]*protocol.CommitRecord
-	recordLog []*protocol.CommitRecord
-	fences    map[protocol.TxnID]hlc.Timestamp
-	// droppedThrough is at least the timestamp of every dropped record and fence.
+	records      map[protocol.TxnID]*protocol.CommitRecord
+	recordLog    []*protocol.CommitRecord
+	abortRecords map[protocol.TxnID]hlc.Timestamp
+	// droppedThrough is at least the timestamp of every dropped commit record and abort record.
 	droppedThrough hlc.Timestamp
 	resolved       replica.Watermarks
 	pins           map[clusterid.NodeID]PinList
@@ -35,7 +35,7 @@ type replicatedState struct {
 func newReplicatedState() replicatedState {
 	return replicatedState{
 		records:        map[protocol.TxnID]*protocol.CommitRecord{},
-		fences:         map[protocol.TxnID]hlc.Timestamp{},
+		abortRecords:   map[protocol.TxnID]hlc.Timestamp{},
 		resolved:       replica.Watermarks{},
 		pins:           map[clusterid.NodeID]PinList{},
 		leases:         map[holderID]hlc.Timestamp{},
@@ -118,7 +118,7 @@ func (m *Machine) DropExpired(replica.Watermarks, hlc.Timestamp) {
 	expired := m.closed.Add(-protocol.RecordRetention)
 	m.droppedThrough = max(m.droppedThrough, expired)
 	m.dropRecordsThrough(expired)
-	maps.DeleteFunc(m.fences, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
+	maps.DeleteFunc(m.abortRecords, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
 	maps.DeleteFunc(m.leases, func(_ holderID, expiry hlc.Timestamp) bool { return expiry <= m.closed })
 	maps.DeleteFunc(m.pins, func(_ clusterid.NodeID, pins PinList) bool { return m.closed.Sub(pins.ReportedAt) > pinLifetime })
 	if m.leadership != nil {

@@ -32,7 +32,7 @@ func (m *Machine) NewCommit(
 	return &commitOperation{Caller: caller, machine: m, request: request, preloadTag: preloadTag}
 }
 
-// Resume implements replica.Operation. A commit that is aligned, or has leased or contested writes, runs it once to join the
+// Resume implements replica.Operation. A commit that is aligned, or has leased or conflicting writes, runs it once to join the
 // queue, and again, with the same validation, when it leaves the queue.
 func (o *commitOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
@@ -42,7 +42,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 			return
 		}
 	}
-	if request.OldestPrepare <= max(m.droppedThrough, m.fences[request.Txn]) {
+	if request.OldestPrepare <= max(m.droppedThrough, m.abortRecords[request.Txn]) {
 		o.Cancel(protocol.Expired)
 		return
 	}
@@ -70,7 +70,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 	for _, read := range request.Reads {
 		if status, change := m.ValidateRead(owner, read); status != protocol.OK {
 			m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)
-			o.refuse(&protocol.Response{Status: status, Timestamp: change, Contested: new(read)})
+			o.refuse(&protocol.Response{Status: status, Timestamp: change, ConflictingRead: new(read)})
 			return
 		}
 	}

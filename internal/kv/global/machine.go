@@ -1,4 +1,4 @@
-// Package global is the state machine of the global group: global tables, commit records, fences, read
+// Package global is the state machine of the global group: global tables, commit records, abort records, read
 // leases and the nodes' reports. Package replica describes how a machine is run.
 //
 // A commit enters at the leader (commit.go), which validates it and gives it a timestamp above all others
@@ -83,8 +83,8 @@ func (*Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(closeCommand)
 	case replica.KindCommit:
 		return new(commitCommand)
-	case replica.KindFence:
-		return new(fenceCommand)
+	case replica.KindAbortRecord:
+		return new(abortRecordCommand)
 	case replica.KindReport:
 		return new(Report)
 	case replica.KindLease:
@@ -111,8 +111,8 @@ func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Time
 		m.closed = command.timestamp
 	case *commitCommand:
 		m.applyCommit(command)
-	case *fenceCommand:
-		m.applyFence(command)
+	case *abortRecordCommand:
+		m.applyAbortRecord(command)
 	case *Report:
 		m.applyReport(command)
 	case *leaseCommand:

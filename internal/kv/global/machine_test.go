@@ -61,7 +61,7 @@ func TestS9RecordIsKeptUntilItsParticipantsHaveResolvedIt(t *testing.T) {
 
 func TestFenceRefusesACommitBeforeItIsLogged(t *testing.T) {
 	leader := newTestLeader(t)
-	leader.Fence(&protocol.FenceRequest{Txn: testTxn, Through: 100}, replicatest.Responder, replicatest.WithLease(200))
+	leader.LogAbortRecord(&protocol.AbortRecordRequest{Txn: testTxn, Through: 100}, replicatest.Responder, replicatest.WithLease(200))
 	commitPrepared(leader, 201)
 	logEntry(t, leader, 202)
 	replicatest.ExpectReplies(t, &leader.State, protocol.Expired, protocol.Aborted)

@@ -117,37 +117,37 @@ func (m *Machine) dropRecordsThrough(expired hlc.Timestamp) {
 	}
 }
 
-// fenceCommand logs a protocol.FenceRequest.
-type fenceCommand struct {
-	protocol.FenceRequest
+// abortRecordCommand logs a protocol.AbortRecordRequest.
+type abortRecordCommand struct {
+	protocol.AbortRecordRequest
 	// response is set on the proposing leader. It is filled in once all earlier commits are applied.
 	response *protocol.Response
 }
 
-func (*fenceCommand) GetKind() replica.CommandKind { return replica.KindFence }
+func (*abortRecordCommand) GetKind() replica.CommandKind { return replica.KindAbortRecord }
 
-// Fence serves a protocol.FenceRequest.
-func (m *Machine) Fence(request *protocol.FenceRequest, responder protocol.Responder, now replica.Instant) {
+// LogAbortRecord serves a protocol.AbortRecordRequest.
+func (m *Machine) LogAbortRecord(request *protocol.AbortRecordRequest, responder protocol.Responder, now replica.Instant) {
 	if !now.HasLease {
 		m.Refuse(responder, protocol.NotLeader)
 		return
 	}
-	// The fence binds later proposals at once. If its entry is lost it only refuses needlessly.
-	m.addFence(request)
+	// The abort record binds later proposals at once. If its entry is lost it only refuses needlessly.
+	m.addAbortRecord(request)
 	waiting := m.leadership.queued[request.Txn]
 	if waiting != nil && waiting.request.OldestPrepare <= request.Through {
 		waiting.Cancel(protocol.Expired)
 	}
-	command := &fenceCommand{*request, new(protocol.Response)}
+	command := &abortRecordCommand{*request, new(protocol.Response)}
 	m.Propose(replica.Proposal{Command: command, Responder: responder, Response: command.response}, now.Timestamp)
 }
 
-func (m *Machine) addFence(request *protocol.FenceRequest) {
-	m.fences[request.Txn] = max(m.fences[request.Txn], request.Through)
+func (m *Machine) addAbortRecord(request *protocol.AbortRecordRequest) {
+	m.abortRecords[request.Txn] = max(m.abortRecords[request.Txn], request.Through)
 }
 
-func (m *Machine) applyFence(command *fenceCommand) {
-	m.addFence(&command.FenceRequest)
+func (m *Machine) applyAbortRecord(command *abortRecordCommand) {
+	m.addAbortRecord(&command.AbortRecordRequest)
 	if command.response == nil {
 		return
 	}

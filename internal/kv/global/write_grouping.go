@@ -20,10 +20,10 @@ import (
 // A group is part of one log entry. This only delays a commit, so no safety rule depends on it.
 // journal/design/price-changes.md has the alternatives.
 const (
-	// Reads are recorded for recordingDuration after a failure, and remembered for contestedRetention.
-	recordingDuration                    = time.Second
-	contestedRetention                   = 10 * time.Second
-	maxContestedKeys, maxContestedRanges = 1 << 14, 64
+	// Reads are recorded for recordingDuration after a failure, and remembered for conflictingReadRetention.
+	recordingDuration                        = time.Second
+	conflictingReadRetention                 = 10 * time.Second
+	maxConflictingKeys, maxConflictingRanges = 1 << 14, 64
 	// groupIntervalLeadTimes covers the last round trip of a failed attempt, and its retry: a round trip, the
 	// way to the leader, and the lead time. No round trip is much longer than the lead time.
 	groupIntervalLeadTimes = 3.5
@@ -34,10 +34,10 @@ const (
 
 // writeGrouping is part of the leadership.
 type writeGrouping struct {
-	// The Timestamp of a contested read is when it was recorded.
-	contestedKeys   map[string]protocol.Read
-	contestedRanges []protocol.Read
-	lastFailureAt   hlc.Timestamp
+	// The Timestamp of a conflicting read is when it was recorded.
+	conflictingKeys   map[string]protocol.Read
+	conflictingRanges []protocol.Read
+	lastFailureAt     hlc.Timestamp
 	// lastChange is the timestamp of the latest group, or of a later write that has failed a transaction.
 	lastChange hlc.Timestamp
 }
@@ -58,9 +58,9 @@ func (g *writeGrouping) maybeRecordReads(request *protocol.CommitRequest, now hl
 	if len(request.Writes) > 0 || now.Sub(g.lastFailureAt) > recordingDuration {
 		return
 	}
-	if g.contestedKeys == nil || len(g.contestedKeys) >= maxContestedKeys {
+	if g.conflictingKeys == nil || len(g.conflictingKeys) >= maxConflictingKeys {
 		// The hot keys return with the next failures.
-		g.contestedKeys = map[string]protocol.Read{}
+		g.conflictingKeys = map[string]protocol.Read{}
 	}
 	for _, read := range request.Reads {
 		read.Timestamp = now
@@ -68,25 +68,25 @@ func (g *writeGrouping) maybeRecordReads(request *protocol.CommitRequest, now hl
 		case isInternalSpan(read.Span):
 		case !read.Span.IsPoint():
 			read.Span = kvkey.Span{Start: slices.Clone(read.Span.Start), End: slices.Clone(read.Span.End)}
-			retained := g.contestedRanges[max(0, len(g.contestedRanges)+1-maxContestedRanges):]
-			g.contestedRanges = append(retained, read)
-		case len(g.contestedKeys) < maxContestedKeys:
-			columns := read.Columns | g.contestedKeys[string(read.Span.Start)].Columns
-			g.contestedKeys[string(read.Span.Start)] = protocol.Read{Columns: columns, Timestamp: now}
+			retained := g.conflictingRanges[max(0, len(g.conflictingRanges)+1-maxConflictingRanges):]
+			g.conflictingRanges = append(retained, read)
+		case len(g.conflictingKeys) < maxConflictingKeys:
+			columns := read.Columns | g.conflictingKeys[string(read.Span.Start)].Columns
+			g.conflictingKeys[string(read.Span.Start)] = protocol.Read{Columns: columns, Timestamp: now}
 		}
 	}
 }
 
 func isInternalSpan(span kvkey.Span) bool { return kvkey.GetIndexID(span.Start).IsInternal() }
 
-func (g *writeGrouping) isContested(write protocol.Write, now hlc.Timestamp) bool {
+func (g *writeGrouping) conflictsWithRecentRead(write protocol.Write, now hlc.Timestamp) bool {
 	conflicts := func(read protocol.Read) bool {
-		return read.Columns&write.Changed != 0 && now.Sub(read.Timestamp) < contestedRetention
+		return read.Columns&write.Changed != 0 && now.Sub(read.Timestamp) < conflictingReadRetention
 	}
-	if conflicts(g.contestedKeys[string(write.Key)]) {
+	if conflicts(g.conflictingKeys[string(write.Key)]) {
 		return true
 	}
-	return slices.ContainsFunc(g.contestedRanges, func(read protocol.Read) bool {
+	return slices.ContainsFunc(g.conflictingRanges, func(read protocol.Read) bool {
 		return conflicts(read) && read.Span.Contains(write.Key)
 	})
 }
@@ -97,7 +97,7 @@ func (g *writeGrouping) isMember(request *protocol.CommitRequest, now hlc.Timest
 	if len(request.Participants) > 0 || len(request.Writes) >= minLargeCommitWrites {
 		return false
 	}
-	return slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return g.isContested(write, now) })
+	return slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return g.conflictsWithRecentRead(write, now) })
 }
 
 // isGroupDue reports whether a group, whose oldest transaction began at oldestStart, may commit at timestamp.

@@ -20,7 +20,7 @@ func (h *Host) registerHandlers() {
 	handleRequest[protocol.QueryRequest](h)
 	handleRequest[protocol.ReceiptRequest](h)
 	handleRequest[protocol.CommitRequest](h)
-	handleRequest[protocol.FenceRequest](h)
+	handleRequest[protocol.AbortRecordRequest](h)
 	handleRequest[protocol.ClearRequest](h)
 	handleRequest[protocol.MoveRequest](h)
 	handleRequest[protocol.StageRequest](h)

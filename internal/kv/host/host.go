@@ -144,7 +144,7 @@ func NewHost(config Config) *Host {
 		h.dropExpiredAcknowledgements()
 		h.maybeSendReport()
 		for _, r := range h.getReplicas() {
-			r.recoverTransactions()
+			r.resolveTransactions()
 		}
 	})
 	return h

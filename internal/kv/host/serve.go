@@ -32,9 +32,9 @@ func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
 		r.serveStage(request, responder)
 	case *protocol.CommitRequest:
 		r.serveCommit(request, responder)
-	case *protocol.FenceRequest:
+	case *protocol.AbortRecordRequest:
 		now := r.beginStep()
-		r.global.Fence(request, responder, now)
+		r.global.LogAbortRecord(request, responder, now)
 		r.finishStep()
 	default:
 		r.serveRegional(request, responder)

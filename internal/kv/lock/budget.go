@@ -72,8 +72,8 @@ func (t *Table) isHotPastBudget(owner *Owner, key []byte, mode Mode, now hlc.Tim
 }
 
 // isRefusable reports whether the budget applies to a cross-region request for mode. own may be nil.
-func isRefusable(owner *Owner, own *hold, mode Mode) bool {
-	return owner.Priority.IsInteractive && !mode.isEscrow() && (own == nil || !own.mode.IsExclusive)
+func isRefusable(owner *Owner, own *grantedLock, mode Mode) bool {
+	return owner.LockOptions.IsInteractive && !mode.isEscrow() && (own == nil || !own.mode.IsExclusive)
 }
 
 func (w *Waiter) isRefusable() bool {
@@ -95,7 +95,7 @@ func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
 // FindRowPastBudget returns the key of an exclusive lock of owner that the budget would now refuse to a
 // cross-region transaction, or nil. It examines the first locks only, so that its cost is bounded.
 func (t *Table) FindRowPastBudget(owner *Owner) []byte {
-	if !owner.Priority.IsInteractive {
+	if !owner.LockOptions.IsInteractive {
 		return nil
 	}
 	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {

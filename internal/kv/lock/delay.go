@@ -44,7 +44,7 @@ func (t *Table) findSlowestLock(waiter *Waiter) (slowest delay, holder *Owner) {
 		case held.mode.isEscrow() && held.mode.Shared&waiter.mode.Changed == 0:
 			slowest = delayedAcrossRegions
 		default:
-			index := slices.IndexFunc(row.holds, func(other *hold) bool {
+			index := slices.IndexFunc(row.holds, func(other *grantedLock) bool {
 				return other.mode == held.mode && other != own
 			})
 			return delayedAcrossRegions, row.holds[index].owner
@@ -85,4 +85,6 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 // MarkStalled follows a SetGlobalTxn that only a stall has caused, if the transaction accepts the loss of its locks.
 func (o *Owner) MarkStalled() { o.hasStalled = true }
 
-func (o *Owner) isPreemptible() bool { return o.hasStalled && o.isGlobalTxn && !o.Priority.KeepsLocks }
+func (o *Owner) isPreemptible() bool {
+	return o.hasStalled && o.isGlobalTxn && !o.LockOptions.KeepsLocks
+}

@@ -229,7 +229,7 @@ func (h *escrowHold) covers(requested *protocol.Hold) bool {
 		protocol.ImpliesAll(h.conditions, requested.Constraints)
 }
 
-func (t *Table) extendEscrow(h *hold, requested *protocol.Hold) {
+func (t *Table) extendEscrow(h *grantedLock, requested *protocol.Hold) {
 	if h.row.escrow == nil {
 		h.row.escrow = t.newEscrowState()
 	}
@@ -258,7 +258,7 @@ func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 }
 
 // isPreceded reports whether another owner's lock on the row of own, or on a span around it, excludes mode.
-func (t *Table) isPreceded(own *hold, mode Mode) bool {
+func (t *Table) isPreceded(own *grantedLock, mode Mode) bool {
 	return own.row.isHeldAgainst(own, mode) || t.isSpanHeldAgainst(own.owner, kvkey.Span{Start: own.row.key}, mode, &scope{})
 }
 
@@ -293,9 +293,9 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kvr
 	bounds.requested = bounds.requested.widen(write.Hold.Total)
 	bounds.others.count(held, -1)
 	status := bounds.decide(write.Hold)
-	var doubtfulForms [][]kv.Term
+	var undecidedConditions [][]kv.Term
 	if status == protocol.Blocked {
-		doubtfulForms = bounds.listDoubtfulForms(write.Hold)
+		undecidedConditions = bounds.listUndecidedConditions(write.Hold)
 	}
 	bounds.others.count(held, 1)
 
@@ -305,7 +305,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kvr
 		row.escrow.operands |= write.Hold.GetColumns()
 		related := row.escrow.findRelatedColumns(write.Hold.GetColumns())
 		return status, &Conflict{
-			queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related, doubtfulForms: doubtfulForms,
+			queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related, undecidedConditions: undecidedConditions,
 		}
 	case protocol.OK:
 		// A starving hold delays only a grant, since a rejection takes no hold.
@@ -393,8 +393,8 @@ func (b *escrowBounds) decideForm(form linearForm) protocol.Status {
 	return protocol.OK
 }
 
-// listDoubtfulForms returns the sums that are too low for requested in some outcome of the other holds.
-func (b *escrowBounds) listDoubtfulForms(requested *protocol.Hold) (forms [][]kv.Term) {
+// listUndecidedConditions returns the sums that are too low for requested in some outcome of the other holds.
+func (b *escrowBounds) listUndecidedConditions(requested *protocol.Hold) (forms [][]kv.Term) {
 	for _, condition := range slices.Concat(requested.Guards, requested.Constraints) {
 		if worst, _, ok := b.evaluate(condition.Terms); ok && worst < condition.Minimum {
 			forms = append(forms, condition.Terms)

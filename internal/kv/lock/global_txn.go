@@ -88,7 +88,7 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 		return conflict
 	}
 	row := conflict.queue.row
-	if owner.Priority.HasExactLock {
+	if owner.LockOptions.HasExactLock {
 		t.alignsCommitsUntil = owner.LastRequestAt.Add(alignmentDuration)
 	}
 	if row.precedenceFailureCount >= maxPrecedenceFailures && row.queue.resumed != owner {

@@ -15,14 +15,14 @@ import (
 // are released together or not at all. The table reuses an Owner after Release, so none may be kept beyond a step.
 type Owner struct {
 	Txn protocol.TxnID
-	// Priority is that of the latest request.
-	Priority protocol.Priority
+	// LockOptions is that of the latest request.
+	LockOptions protocol.LockOptions
 	// CreatedAt precedes the grant of each of the owner's locks.
 	CreatedAt hlc.Timestamp
 	// LastRequestAt is the time of the latest GetOrCreateOwner.
 	LastRequestAt hlc.Timestamp
 
-	holds   []*hold
+	holds   []*grantedLock
 	spans   []*spanLock
 	waiters []*Waiter
 	keySets map[Mode]*keySet
@@ -43,10 +43,10 @@ type Owner struct {
 	mayNotPrecede bool
 	// passesWaiters is set once the order of a queue has put the owner in a cycle.
 	passesWaiters bool
-	holdsArray    [8]*hold
+	holdsArray    [8]*grantedLock
 }
 
-func (o *Owner) getFirstStart() hlc.Timestamp { return cmp.Or(o.Priority.FirstStart, o.Txn.Start) }
+func (o *Owner) getFirstStart() hlc.Timestamp { return cmp.Or(o.LockOptions.FirstStart, o.Txn.Start) }
 
 // compareAge returns a negative number if o is older than other.
 func (o *Owner) compareAge(other *Owner) int {
@@ -102,7 +102,7 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 }
 
 // releaseHold leaves released in the holds of its owner.
-func (t *Table) releaseHold(released *hold) {
+func (t *Table) releaseHold(released *grantedLock) {
 	row := released.row
 	last := row.holds[len(row.holds)-1]
 	row.holds[released.index], last.index = last, released.index

@@ -93,7 +93,7 @@ func newRequest(owner *Owner, span kvkey.Span, mode Mode, isUpgrade bool) reques
 	}
 	if isUpgrade {
 		created.tier = tierUpgrade
-	} else if owner.Priority.RequestNumber < owner.firstUnpromotedRequest {
+	} else if owner.LockOptions.RequestNumber < owner.firstUnpromotedRequest {
 		created.tier = tierPromoted
 	}
 	return created
@@ -111,8 +111,8 @@ type Conflict struct {
 	awaitsEscrow bool
 	// ignoredColumns are those whose holds cannot affect that answer.
 	ignoredColumns kvrow.ColumnSet
-	// doubtfulForms are the sums that are too low for the request in some of those outcomes.
-	doubtfulForms [][]kv.Term
+	// undecidedConditions are the sums that are too low for the request in some of those outcomes.
+	undecidedConditions [][]kv.Term
 	// grantableDelta is as in request.
 	grantableDelta kvrow.Row
 }
@@ -139,10 +139,10 @@ type Waiter struct {
 	ReportsStall bool
 
 	request
-	awaitsEscrow   bool
-	ignoredColumns kvrow.ColumnSet
-	doubtfulForms  [][]kv.Term
-	continuation   Continuation
+	awaitsEscrow        bool
+	ignoredColumns      kvrow.ColumnSet
+	undecidedConditions [][]kv.Term
+	continuation        Continuation
 	// queue is nil unless the waiter is parked.
 	queue *queue
 	// since is the start of the first wait, and localWaitSince that of the wait for local locks only.
@@ -180,10 +180,10 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	}
 	waiter.request = t.newBlockedRequest(owner, conflict)
 	if waiter.since == 0 {
-		waiter.since, waiter.requestNumber, waiter.arrivedAfter = owner.LastRequestAt, owner.Priority.RequestNumber, t.lastGrant
+		waiter.since, waiter.requestNumber, waiter.arrivedAfter = owner.LastRequestAt, owner.LockOptions.RequestNumber, t.lastGrant
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
-	waiter.ignoredColumns, waiter.doubtfulForms = conflict.ignoredColumns, conflict.doubtfulForms
+	waiter.ignoredColumns, waiter.undecidedConditions = conflict.ignoredColumns, conflict.undecidedConditions
 	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)
@@ -192,7 +192,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 }
 
 // awaitsOutcomeOf reports whether the answer to w may depend on the outcome of held.
-func (w *Waiter) awaitsOutcomeOf(held *hold) bool {
+func (w *Waiter) awaitsOutcomeOf(held *grantedLock) bool {
 	return w.awaitsEscrow && held.owner != w.owner && held.escrow.getColumns()&^w.ignoredColumns != 0
 }
 
@@ -328,7 +328,7 @@ func (o *Owner) IsWaiting() bool { return len(o.waiters) > 0 }
 
 // BlocksOthersByEscrow reports whether a request waits on a row where the owner has an escrow hold.
 func (o *Owner) BlocksOthersByEscrow() bool {
-	return slices.ContainsFunc(o.holds, func(held *hold) bool {
+	return slices.ContainsFunc(o.holds, func(held *grantedLock) bool {
 		return held.mode.isEscrow() && len(held.row.queue.waiters) > 0
 	})
 }

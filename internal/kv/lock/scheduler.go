@@ -47,9 +47,9 @@ type grantNumber uint64
 
 func (o *Owner) classifyRequest(mode Mode) class {
 	switch {
-	case o.isGlobalTxn && o.Priority.HasExactLock && !mode.isEscrow():
+	case o.isGlobalTxn && o.LockOptions.HasExactLock && !mode.isEscrow():
 		return classLockHolder
-	case o.isGlobalTxn || o.Priority.WasVictim:
+	case o.isGlobalTxn || o.LockOptions.WasVictim:
 		return classCrossRegion
 	case mode.isEscrow():
 		return classLocalHold
@@ -113,21 +113,21 @@ func (r *request) conflictsWith(other *request) bool {
 func (w *Waiter) stopsHolds() bool { return w.isStarving && w.awaitsEscrow && w.mode.isEscrow() }
 
 // prolongsWaitOf reports whether the hold r changes columns that waiter depends on, unless it raises one of
-// waiter.doubtfulForms and lowers none. The commit of such a hold brings waiter closer to its grant. It may also roll back or
+// waiter.undecidedConditions and lowers none. The commit of such a hold brings waiter closer to its grant. It may also roll back or
 // lower the sum later, so the exception ends with the holds that were granted before the promotion.
 func (r *request) prolongsWaitOf(waiter *Waiter) bool {
 	if r.mode.Changed&^waiter.ignoredColumns == 0 {
 		return false
 	}
 	changes, raisesForm := intervals(nil).widen(r.grantableDelta), false
-	for _, terms := range waiter.doubtfulForms {
+	for _, terms := range waiter.undecidedConditions {
 		lowest, highest := changes.getRange(terms)
 		if lowest < 0 {
 			return true
 		}
 		raisesForm = raisesForm || highest > 0
 	}
-	return !raisesForm || !slices.ContainsFunc(waiter.queue.row.holds, func(held *hold) bool {
+	return !raisesForm || !slices.ContainsFunc(waiter.queue.row.holds, func(held *grantedLock) bool {
 		return held.grantNumber <= waiter.owner.promotedAfter && waiter.awaitsOutcomeOf(held)
 	})
 }
@@ -192,7 +192,7 @@ func (t *Table) maybePromoteWaiters(q *queue, now hlc.Timestamp) {
 
 // promote lasts for the owner's current request, which may have to wait in other queues too.
 func (o *Owner) promote(lastGrant grantNumber) {
-	o.firstUnpromotedRequest, o.promotedAfter = o.Priority.RequestNumber+1, lastGrant
+	o.firstUnpromotedRequest, o.promotedAfter = o.LockOptions.RequestNumber+1, lastGrant
 }
 
 // ReleasePassingHolds precedes the SetGlobalTxn of an owner without a logged prepare. Its holds may have bypassed

@@ -150,7 +150,7 @@ func (s *script) runCommand(words []string) {
 		s.table.FindOwner(txn).MarkStalled()
 	default:
 		r := &scriptRequest{script: s, txn: txn, verb: words[1], keys: words[2], options: words[3:]}
-		s.table.GetOrCreateOwner(txn, s.now).Priority.RequestNumber++
+		s.table.GetOrCreateOwner(txn, s.now).LockOptions.RequestNumber++
 		r.waiter.ReportsStall = slices.Contains(r.options, "reports-stall")
 		r.resume()
 		if r.waiter.queue != nil {
@@ -190,12 +190,12 @@ func (r *scriptRequest) Cancel(status protocol.Status) {
 
 func (r *scriptRequest) resume() {
 	owner := r.table.GetOrCreateOwner(r.txn, r.now)
-	owner.Priority.IsInteractive = slices.Contains(r.options, "interactive")
-	owner.Priority.WasVictim = slices.Contains(r.options, "victim")
-	owner.Priority.HasExactLock = slices.Contains(r.options, "has-lock")
+	owner.LockOptions.IsInteractive = slices.Contains(r.options, "interactive")
+	owner.LockOptions.WasVictim = slices.Contains(r.options, "victim")
+	owner.LockOptions.HasExactLock = slices.Contains(r.options, "has-lock")
 	for _, option := range r.options {
 		if first, isRetry := strings.CutPrefix(option, "retry-of="); isRetry {
-			owner.Priority.FirstStart = hlc.Timestamp(r.parseNumber(first))
+			owner.LockOptions.FirstStart = hlc.Timestamp(r.parseNumber(first))
 		}
 	}
 	r.table.SetGlobalTxn(owner, slices.Contains(r.options, "global"))

@@ -73,7 +73,7 @@ func (m Mode) union(other Mode) Mode {
 }
 
 // extendedBy returns the mode of a request for m by the owner of own, which may be nil.
-func (m Mode) extendedBy(own *hold) Mode {
+func (m Mode) extendedBy(own *grantedLock) Mode {
 	m.extendsPrecedingLock = own != nil && own.mode.IsPreceding
 	return m
 }
@@ -84,7 +84,7 @@ func (m Mode) getHeld() Mode {
 	return m
 }
 
-type hold struct {
+type grantedLock struct {
 	owner *Owner
 	row   *rowLock
 	mode  Mode
@@ -100,7 +100,7 @@ type hold struct {
 
 type rowLock struct {
 	key   []byte
-	holds []*hold
+	holds []*grantedLock
 	// modes counts holds by mode, so a conflict check does not depend on the number of holds.
 	modes  []modeCount
 	escrow *escrowState
@@ -110,7 +110,7 @@ type rowLock struct {
 	// lastHoldCommit is the highest timestamp that RecordHoldCommits has reported for the row.
 	lastHoldCommit hlc.Timestamp
 	// Most rows have one hold; these spare it two allocations.
-	holdsArray [1]*hold
+	holdsArray [1]*grantedLock
 	modesArray [1]modeCount
 }
 
@@ -119,12 +119,12 @@ type modeCount struct {
 	count int
 }
 
-func (c modeCount) includesOtherThan(own *hold) bool {
+func (c modeCount) includesOtherThan(own *grantedLock) bool {
 	return c.count > 1 || own == nil || own.mode != c.mode
 }
 
 // excludes reports whether one of the counted holds conflicts with a request for mode by the owner of own.
-func (c modeCount) excludes(own *hold, mode Mode) bool {
+func (c modeCount) excludes(own *grantedLock, mode Mode) bool {
 	return mode.extendedBy(own).conflictsWith(c.mode) && c.includesOtherThan(own)
 }
 
@@ -152,7 +152,7 @@ type Table struct {
 
 	freeOwners       freeList[Owner]
 	freeRows         freeList[rowLock]
-	freeHolds        freeList[hold]
+	freeHolds        freeList[grantedLock]
 	freeEscrowHolds  freeList[escrowHold]
 	freeEscrowStates freeList[escrowState]
 	// These are the scratch space of AcquireEscrow. noHolds stays empty.
@@ -175,7 +175,7 @@ func (t *Table) findRow(key []byte) *rowLock {
 }
 
 // findHold searches the shorter list: a hot row has many holds, and so has a large transaction.
-func (r *rowLock) findHold(owner *Owner) *hold {
+func (r *rowLock) findHold(owner *Owner) *grantedLock {
 	if r == nil {
 		return nil
 	}
@@ -192,7 +192,7 @@ func (r *rowLock) findHold(owner *Owner) *hold {
 }
 
 // isHeldAgainst reports whether a hold other than own conflicts with mode.
-func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
+func (r *rowLock) isHeldAgainst(own *grantedLock, mode Mode) bool {
 	for _, held := range r.modes {
 		if held.excludes(own, mode) {
 			return true
@@ -202,7 +202,7 @@ func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
 }
 
 // hasExclusiveHold disregards ignored. Both r and ignored may be nil.
-func (r *rowLock) hasExclusiveHold(ignored *hold) bool {
+func (r *rowLock) hasExclusiveHold(ignored *grantedLock) bool {
 	return r != nil && slices.ContainsFunc(r.modes, func(held modeCount) bool {
 		return held.mode.IsExclusive && held.includesOtherThan(ignored)
 	})
@@ -221,7 +221,7 @@ func (r *rowLock) countMode(mode Mode, change int) {
 	}
 }
 
-func (r *rowLock) newRequest(owner *Owner, own *hold, mode Mode) request {
+func (r *rowLock) newRequest(owner *Owner, own *grantedLock, mode Mode) request {
 	isUpgrade := own != nil
 	if isUpgrade && mode.isEscrow() && own.mode.isShared() {
 		// A hold beside a shared lock on other columns is like any other hold.
@@ -231,7 +231,7 @@ func (r *rowLock) newRequest(owner *Owner, own *hold, mode Mode) request {
 }
 
 // findConflictOnRow returns what, on row, keeps owner from adding mode. row and own may be nil.
-func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mode) *Conflict {
+func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *grantedLock, mode Mode) *Conflict {
 	if row == nil {
 		return nil
 	}
@@ -242,7 +242,7 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 	return nil
 }
 
-func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode, within *scope) *Conflict {
+func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *grantedLock, mode Mode, within *scope) *Conflict {
 	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(owner, key, mode, owner.LastRequestAt) {
 		return &Conflict{span: kvkey.Span{Start: key}, mode: mode}
 	}
@@ -329,7 +329,7 @@ func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 
 // coversRequest reports whether own suffices for mode. A shared lock and a global hold may have been granted beside
 // each other, and neither then covers a request that must exclude the other (S16).
-func (t *Table) coversRequest(own *hold, mode Mode) bool {
+func (t *Table) coversRequest(own *grantedLock, mode Mode) bool {
 	if own.mode.union(mode) != own.mode {
 		return false
 	}
@@ -340,12 +340,12 @@ func (t *Table) coversRequest(own *hold, mode Mode) bool {
 }
 
 // grant adds mode, which no other hold conflicts with, to owner's lock on key. row and own may be nil.
-func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
+func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *grantedLock, mode Mode) *grantedLock {
 	invariant.Assert(row == nil || !row.isHeldAgainst(own, mode), "incompatible locks are never both held")
 	return t.addMode(owner, key, row, own, mode.getHeld())
 }
 
-func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
+func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *grantedLock, mode Mode) *grantedLock {
 	if own != nil {
 		row.countMode(own.mode, -1)
 	} else {
@@ -357,7 +357,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 		own = t.freeHolds.take()
 		own.owner, own.row, own.index = owner, row, len(row.holds)
 		t.lastGrant++
-		own.requestNumber, own.grantNumber = owner.Priority.RequestNumber, t.lastGrant
+		own.requestNumber, own.grantNumber = owner.LockOptions.RequestNumber, t.lastGrant
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}
@@ -403,7 +403,7 @@ func (t *Table) IsLockedAgainst(owner *Owner, span kvkey.Span, mode Mode, predic
 
 // Restore grants the locks of a logged prepare without checks: a former leader made those.
 func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.Write) {
-	grant := func(span kvkey.Span, mode Mode) *hold {
+	grant := func(span kvkey.Span, mode Mode) *grantedLock {
 		if !span.IsPoint() {
 			mode.IsPreceding = mode.isShared() // It may have been.
 			t.grantSpan(owner, span, mode, &scope{})

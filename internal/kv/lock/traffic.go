@@ -39,18 +39,18 @@ func (t *Table) recordTraffic(owner *Owner, key []byte) {
 		row = &rowTraffic{}
 		log.rows[string(key)] = row
 		if t.CountDeltas(key, kvrow.AllColumns, windowStart) == 0 { // Holds that were not recorded may be anyone's.
-			row.processID = owner.Priority.ProcessID
+			row.processID = owner.LockOptions.ProcessID
 		}
 	}
-	if row.processID != owner.Priority.ProcessID {
+	if row.processID != owner.LockOptions.ProcessID {
 		row.otherHoldAt = now
 	}
-	row.processID, row.lastHoldAt = owner.Priority.ProcessID, now
+	row.processID, row.lastHoldAt = owner.LockOptions.ProcessID, now
 }
 
 // isOnlyUser reports whether all holds on key within activityWindow are known to be those of owner's session.
 func (t *Table) isOnlyUser(owner *Owner, key []byte, now hlc.Timestamp) bool {
 	row := t.traffic.rows[string(key)]
-	return row != nil && row.processID != 0 && row.processID == owner.Priority.ProcessID &&
+	return row != nil && row.processID != 0 && row.processID == owner.LockOptions.ProcessID &&
 		row.otherHoldAt <= now.Add(-activityWindow)
 }

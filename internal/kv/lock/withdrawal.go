@@ -7,12 +7,12 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// BeginRequest records the priority of a request of the owner. It returns false if the request has been withdrawn.
-func (o *Owner) BeginRequest(priority protocol.Priority) bool {
-	if priority.RequestNumber >= o.Priority.RequestNumber {
-		o.Priority = priority
+// BeginRequest records the options of a request of the owner. It returns false if the request has been withdrawn.
+func (o *Owner) BeginRequest(options protocol.LockOptions) bool {
+	if options.RequestNumber >= o.LockOptions.RequestNumber {
+		o.LockOptions = options
 	}
-	return priority.RequestNumber >= o.firstActiveRequest
+	return options.RequestNumber >= o.firstActiveRequest
 }
 
 // WithdrawRequests ends the waits of owner's requests up to withdrawn.Last, also of those that have yet to arrive.
@@ -24,10 +24,10 @@ func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange) 
 			t.cancelWaiter(waiter, protocol.NotReady)
 		}
 	}
-	if owner.Priority.RequestNumber > withdrawn.Last {
+	if owner.LockOptions.RequestNumber > withdrawn.Last {
 		return
 	}
-	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold) bool {
+	owner.holds = slices.DeleteFunc(owner.holds, func(held *grantedLock) bool {
 		// A logged attempt may need an escrow hold.
 		if held.requestNumber < withdrawn.First || held.escrow != nil {
 			return false
@@ -42,7 +42,7 @@ func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange) 
 
 // ReleaseEscrowHolds releases owner's escrow holds, which no logged attempt may need, and keeps its other locks.
 func (t *Table) ReleaseEscrowHolds(owner *Owner) {
-	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold) bool {
+	owner.holds = slices.DeleteFunc(owner.holds, func(held *grantedLock) bool {
 		if held.mode.isOnlyEscrow() {
 			t.releaseHold(held)
 			return true

@@ -11,7 +11,7 @@ import (
 )
 
 var messageTypes = []codec.Message{
-	&ReadRequest{}, &EscrowRequest{}, &PrepareRequest{}, &QueryRequest{}, &CommitRequest{}, &FenceRequest{},
+	&ReadRequest{}, &EscrowRequest{}, &PrepareRequest{}, &QueryRequest{}, &CommitRequest{}, &AbortRecordRequest{},
 	&ClearRequest{}, &MoveRequest{}, &StageRequest{}, &Finish{}, &Response{}, &ForwardRequest{}, &ReceiptRequest{},
 }
 

@@ -33,7 +33,7 @@ const (
 	MethodPrepare
 	MethodQuery
 	MethodCommit
-	MethodFence
+	MethodAbortRecord
 	MethodClear
 	MethodFinish
 	MethodCollect

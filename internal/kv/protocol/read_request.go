@@ -110,7 +110,7 @@ type ReadRequest struct {
 	IsGlobalTxn bool
 	// ReportsStall allows the status Stalled.
 	ReportsStall bool
-	Priority     Priority
+	LockOptions  LockOptions
 	// ExpectsWait is set if the locks are likely held. It only selects the method.
 	ExpectsWait bool
 	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
@@ -169,7 +169,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.PrecedesOnlyIfHot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)
-	r.Priority.Code(c)
+	r.LockOptions.Code(c)
 	codec.Bool(c, &r.ExpectsWait)
 	codec.Bool(c, &r.VerifiesLocks)
 }

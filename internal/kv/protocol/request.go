@@ -44,7 +44,7 @@ type EscrowRequest struct {
 	IsGlobalTxn bool
 	// ReportsStall allows the status Stalled.
 	ReportsStall bool
-	Priority     Priority
+	LockOptions  LockOptions
 	// Attempt, if set, also logs Write as a Global prepare.
 	Attempt AttemptNumber
 }
@@ -70,7 +70,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.SnapshotLag)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)
-	r.Priority.Code(c)
+	r.LockOptions.Code(c)
 	codec.Uint(c, &r.Attempt)
 }
 
@@ -109,7 +109,7 @@ type PrepareRequest struct {
 	ValidThrough hlc.Timestamp
 	Reads        []Read
 	Writes       []Write
-	Priority     Priority
+	LockOptions  LockOptions
 	// IsSkippable is set if only locks and ValidThrough order later transactions after this one (S18).
 	IsSkippable bool
 	// HasDeferredHolds is set if the leader probably has not granted the holds of Writes, and so needs their rows.
@@ -147,7 +147,7 @@ func (r *PrepareRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Writes)
 	codec.Slice(c, &r.AbsentKeys, codec.Bytes)
 	codec.Messages(c, &r.RequiredLocks)
-	r.Priority.Code(c)
+	r.LockOptions.Code(c)
 	codec.Bool(c, &r.IsSkippable)
 	codec.Bool(c, &r.HasDeferredHolds)
 }
@@ -215,20 +215,20 @@ func (r *CommitRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Writes)
 }
 
-// FenceRequest makes the global log refuse every CommitRequest of Txn whose OldestPrepare is at
+// AbortRecordRequest makes the global log refuse every CommitRequest of Txn whose OldestPrepare is at
 // most Through. The response is Committed if one came first (S9).
-type FenceRequest struct {
+type AbortRecordRequest struct {
 	Txn     TxnID
 	Through hlc.Timestamp
 }
 
 // Route implements Request.
-func (*FenceRequest) Route() (clusterid.GroupID, transport.Method) {
-	return clusterid.GlobalGroup, MethodFence
+func (*AbortRecordRequest) Route() (clusterid.GroupID, transport.Method) {
+	return clusterid.GlobalGroup, MethodAbortRecord
 }
 
 // Code implements codec.Message.
-func (r *FenceRequest) Code(c *codec.Codec) {
+func (r *AbortRecordRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	codec.Int(c, &r.Through)
 }

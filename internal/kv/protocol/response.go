@@ -35,7 +35,7 @@ const (
 	Conflict
 	// Blocked means that a request which must not wait met a lock.
 	Blocked
-	// Expired means that the leader's clock has passed ValidThrough, or that a fence came first.
+	// Expired means that the leader's clock has passed ValidThrough, or that an abort record came first.
 	Expired
 	Deadlock
 	Overloaded
@@ -43,9 +43,9 @@ const (
 	NoRow
 	Inapplicable
 	Violated
-	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or a FenceRequest.
+	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or an AbortRecordRequest.
 	// Committed also answers a Parallel prepare with one participant, if that has resolved it.
-	// Aborted also refuses a prepare whose receipt is fenced (S28).
+	// Aborted also refuses a prepare whose receipt is below a cutoff (S28).
 	Committed
 	Aborted
 	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.
@@ -110,10 +110,10 @@ type Response struct {
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
 	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.
 	LockWait, LagWait time.Duration
-	// Contested, if set, names the keys that caused a Conflict, Deadlock or OverBudget. Its Columns are
+	// ConflictingRead, if set, names the keys that caused a Conflict, Deadlock or OverBudget. Its Columns are
 	// those of the transaction's read, or empty if it was writing. With OK it names a row past its budget, whose
 	// lock the transaction must not keep if it turns global.
-	Contested *Read
+	ConflictingRead *Read
 	// Blocker, if set, is a transaction whose lock or request has refused a read with kv.LockNoWait.
 	Blocker *TxnID
 	Rows    []kvrow.Row
@@ -134,7 +134,7 @@ func (r *Response) CountBytes() (byteCount int) {
 	return byteCount
 }
 
-// MoveBytes replaces the keys and rows by copies. The result of a read goes to memory, and Contested to the heap.
+// MoveBytes replaces the keys and rows by copies. The result of a read goes to memory, and ConflictingRead to the heap.
 func (r *Response) MoveBytes(memory *arena.Arena[byte]) {
 	moveElements(r.Rows, memory)
 	moveElements(r.Joined.Keys, memory)
@@ -145,8 +145,8 @@ func (r *Response) MoveBytes(memory *arena.Arena[byte]) {
 			page.Pairs[j] = kv.Pair{Key: memory.Clone(pair.Key), Row: memory.Clone(pair.Row)}
 		}
 	}
-	if r.Contested != nil {
-		span := &r.Contested.Span
+	if r.ConflictingRead != nil {
+		span := &r.ConflictingRead.Span
 		span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	}
 }
@@ -172,10 +172,10 @@ func (r *Response) Code(c *codec.Codec) {
 	codeColumns(c, &r.LockedColumns)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)
-	hasContested := r.Contested != nil
-	codec.Bool(c, &hasContested)
-	if hasContested {
-		codec.Pointer(c, &r.Contested)
+	hasConflictingRead := r.ConflictingRead != nil
+	codec.Bool(c, &hasConflictingRead)
+	if hasConflictingRead {
+		codec.Pointer(c, &r.ConflictingRead)
 	}
 	hasBlocker := r.Blocker != nil
 	codec.Bool(c, &hasBlocker)

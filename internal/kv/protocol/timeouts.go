@@ -43,7 +43,7 @@ const (
 	MaxCommitPacingDelay = 10 * time.Second
 	// MaxExportWait, plus the clock bound, is how long a commit waits at the global leader for a frontier (X2).
 	MaxExportWait = 1500 * time.Millisecond
-	// RecordRetention is how long commit records and fences outlive their timestamps, at least.
+	// RecordRetention is how long commit records and abort records outlive their timestamps, at least.
 	RecordRetention = 20 * time.Second
 
 	// The global leader refuses a commit whose oldest prepare is older than RecordRetention.

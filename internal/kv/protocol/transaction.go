@@ -30,8 +30,8 @@ func (id *TxnID) Code(c *codec.Codec) {
 	codec.Int(c, &id.Start)
 }
 
-// Priority is what lock queues know of a transaction besides its TxnID.
-type Priority struct {
+// LockOptions is what lock queues know of a transaction besides its TxnID.
+type LockOptions struct {
 	// FirstStart is TxnID.Start of the first attempt if the transaction is a retry, and otherwise zero.
 	FirstStart hlc.Timestamp
 	// ProcessID names the client's session, or is zero.
@@ -58,16 +58,16 @@ type RequestNumber uint64
 type RequestRange struct{ First, Last RequestNumber }
 
 // Code implements codec.Message.
-func (p *Priority) Code(c *codec.Codec) {
-	codec.Int(c, &p.FirstStart)
-	codec.Int(c, &p.ProcessID)
-	codec.Bool(c, &p.IsInteractive)
-	codec.Bool(c, &p.IsContended)
-	codec.Bool(c, &p.WasVictim)
-	codec.Bool(c, &p.HasExactLock)
-	codec.Bool(c, &p.KeepsLocks)
-	codec.Bool(c, &p.FollowsHolds)
-	codec.Uint(c, &p.RequestNumber)
+func (o *LockOptions) Code(c *codec.Codec) {
+	codec.Int(c, &o.FirstStart)
+	codec.Int(c, &o.ProcessID)
+	codec.Bool(c, &o.IsInteractive)
+	codec.Bool(c, &o.IsContended)
+	codec.Bool(c, &o.WasVictim)
+	codec.Bool(c, &o.HasExactLock)
+	codec.Bool(c, &o.KeepsLocks)
+	codec.Bool(c, &o.FollowsHolds)
+	codec.Uint(c, &o.RequestNumber)
 }
 
 // TxnList is a message of transaction identifiers.

@@ -219,7 +219,7 @@ func (m *Machine) installWrites(committed *attempt) {
 	}
 }
 
-// resolve decides an attempt on the leader. Recovery would find the same outcome again, so its command
+// resolve decides an attempt on the leader. A resolution would find the same outcome again, so its command
 // waits for the next log entry.
 func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 	m.decide(pending, commitTimestamp)

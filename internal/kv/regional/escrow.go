@@ -67,7 +67,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
-	if !owner.BeginRequest(request.Priority) {
+	if !owner.BeginRequest(request.LockOptions) {
 		o.Cancel(protocol.NotReady)
 		return
 	}

@@ -16,7 +16,7 @@ const queriedRowRetention = 100 * time.Millisecond
 // maybeRequestOutcome asks for the report if queries are likely to meet proposed.
 func (m *Machine) maybeRequestOutcome(proposed *attempt) {
 	// A contended transaction would keep other writers waiting for the round trip.
-	if proposed.Mode != protocol.Parallel || len(proposed.Participants) == 1 || proposed.Priority.IsContended {
+	if proposed.Mode != protocol.Parallel || len(proposed.Participants) == 1 || proposed.LockOptions.IsContended {
 		return
 	}
 	if proposed.intent.HasQueriedRow(proposed.timestamp.Add(-queriedRowRetention)) {

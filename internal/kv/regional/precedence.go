@@ -62,7 +62,7 @@ func (m *Machine) markGlobalTxn(notice *protocol.Finish, now hlc.Timestamp) {
 	m.setGlobalTxn(owner, true)
 	if notice.IsStalled {
 		owner.MarkStalled()
-	} else if m.Leader.Locks.FindRowPastBudget(owner) != nil && !owner.Priority.KeepsLocks {
+	} else if m.Leader.Locks.FindRowPastBudget(owner) != nil && !owner.LockOptions.KeepsLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 }
@@ -126,7 +126,7 @@ func (m *Machine) findPrecedenceRefusal(
 	}
 	stableThrough := m.CheckPrecedence(owner, request.Writes, now)
 	switch {
-	case stableThrough != hlc.MaxTimestamp && (crossesRegions(request.Mode) || request.Priority.FollowsHolds):
+	case stableThrough != hlc.MaxTimestamp && (crossesRegions(request.Mode) || request.LockOptions.FollowsHolds):
 		return m.RefusePrecedence(owner, lock.PrecedenceImpossible)
 	case stableThrough == 0:
 		return m.RefusePrecedence(owner, lock.PrecedenceLost)

@@ -111,7 +111,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		}
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
-	owner.Priority = request.Priority
+	owner.LockOptions = request.LockOptions
 	if m.HasLostLock(owner, request.RequiredLocks, now.Timestamp) {
 		o.refuse(owner, m.RefuseLostLock(owner))
 		return
@@ -143,7 +143,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		if request.IsSkippable {
 			prepared.intent.SkippableThrough = min(request.ValidThrough, reads.nextChange-1)
 		}
-		if request.Priority.IsContended {
+		if request.LockOptions.IsContended {
 			m.ExpediteEntry()
 		}
 		m.proposeAttempt(prepared, o.Responder, &protocol.Response{Timestamp: now.Timestamp})
@@ -160,7 +160,7 @@ func (o *prepareOperation) waitOrRefuse(owner *lock.Owner, conflict *lock.Confli
 		// A local transaction would wait for a lost lock without preceding holds, and with its others held.
 		isLockLost := o.request.Mode == protocol.LockOnly && read.Locked && owner.CreatedAt > read.Timestamp
 		if isLockLost || (!read.Locked && o.machine.IsOverwritten(read, owner.LastRequestAt)) {
-			o.refuse(owner, &protocol.Response{Status: protocol.Conflict, Contested: new(read)})
+			o.refuse(owner, &protocol.Response{Status: protocol.Conflict, ConflictingRead: new(read)})
 			return
 		}
 	}

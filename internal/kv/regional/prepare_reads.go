@@ -51,7 +51,7 @@ func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest,
 		}
 		status, nextChange := m.ValidateReadThrough(owner, read, validatedThrough)
 		if status != protocol.OK {
-			return locked, nil, &protocol.Response{Status: status, Contested: new(read)}
+			return locked, nil, &protocol.Response{Status: status, ConflictingRead: new(read)}
 		}
 		stableThrough = min(stableThrough, nextChange)
 	}
@@ -78,7 +78,7 @@ func (m *Machine) tryReadLock(
 
 // mayReadsPrecede reports whether request can be ordered before the global holds on the rows that it read.
 func (m *Machine) mayReadsPrecede(request *protocol.PrepareRequest, now hlc.Timestamp) bool {
-	return !crossesRegions(request.Mode) && !request.Priority.FollowsHolds && m.GlobalDecided.Get() >= now.Add(minStableDuration)
+	return !crossesRegions(request.Mode) && !request.LockOptions.FollowsHolds && m.GlobalDecided.Get() >= now.Add(minStableDuration)
 }
 
 // appendSharedRead appends the read of request at index, if its lock outlasts the step.

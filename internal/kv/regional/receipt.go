@@ -84,9 +84,9 @@ func (l *receiptLog) find(id kv.ForwardID) *committedReceipt {
 	return nil
 }
 
-// receiptFences is a leader's promise to refuse receipts.
-type receiptFences struct {
-	// inherited is the start of the leadership, which covers the fences of all predecessors (S3).
+// receiptCutoffs is a leader's promise to refuse receipts.
+type receiptCutoffs struct {
+	// inherited is the start of the leadership, which covers the cutoffs of all predecessors (S3).
 	inherited hlc.Timestamp
 	// byGateway has the highest SentAt that each gateway has looked up.
 	byGateway map[clusterid.NodeID]hlc.Timestamp
@@ -97,10 +97,10 @@ func (m *Machine) acceptsReceipt(receipt *kv.Receipt, now hlc.Timestamp) bool {
 	if receipt == nil {
 		return true
 	}
-	fences := &m.leadership.receiptFences
+	cutoffs := &m.leadership.receiptCutoffs
 	return !slices.ContainsFunc(receipt.Requests, func(id kv.ForwardID) bool {
 		// Load relies on the prepare timestamp being at least SentAt.
-		return id.SentAt <= max(fences.inherited, fences.byGateway[id.Gateway]) || id.SentAt > now
+		return id.SentAt <= max(cutoffs.inherited, cutoffs.byGateway[id.Gateway]) || id.SentAt > now
 	})
 }
 
@@ -112,11 +112,11 @@ func (m *Machine) FindReceipt(id kv.ForwardID, now replica.Instant) *protocol.Re
 	if committed := m.receipts.find(id); committed != nil {
 		return &protocol.Response{Status: protocol.Committed, Timestamp: committed.commitTimestamp, Rows: []kvrow.Row{committed.result}}
 	}
-	fences := &m.leadership.receiptFences
-	if fences.byGateway == nil {
-		fences.byGateway = map[clusterid.NodeID]hlc.Timestamp{}
+	cutoffs := &m.leadership.receiptCutoffs
+	if cutoffs.byGateway == nil {
+		cutoffs.byGateway = map[clusterid.NodeID]hlc.Timestamp{}
 	}
-	fences.byGateway[id.Gateway] = max(fences.byGateway[id.Gateway], id.SentAt)
+	cutoffs.byGateway[id.Gateway] = max(cutoffs.byGateway[id.Gateway], id.SentAt)
 	switch {
 	case now.Timestamp < id.SentAt || m.hasUndecidedReceipt(id):
 		return &protocol.Response{Status: protocol.NotReady}

@@ -18,7 +18,7 @@ const (
 	KindClear
 	KindClose
 	KindCommit
-	KindFence
+	KindAbortRecord
 	KindReport
 	KindLease
 	KindAnnounce

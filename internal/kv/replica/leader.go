@@ -92,7 +92,7 @@ func (c *Caller) Cancel(status protocol.Status) { c.State.Reply(c.Responder, c.N
 func (c *Caller) NewRefusal(status protocol.Status) *protocol.Response {
 	response := &protocol.Response{Status: status}
 	if status == protocol.Deadlock || status == protocol.OverBudget {
-		response.Contested = c.waiter.DescribeAwaited()
+		response.ConflictingRead = c.waiter.DescribeAwaited()
 	}
 	return response
 }
@@ -172,7 +172,7 @@ func (l *Leader) CancelDeadlocked(victims protocol.TxnList) {
 func (s *State) MaybeRevokeLocks(txn protocol.TxnID) {
 	switch owner := s.Leader.Locks.FindOwner(txn); {
 	case owner == nil || s.machine.NeedsLocks(txn):
-	case owner.Priority.KeepsLocks:
+	case owner.LockOptions.KeepsLocks:
 		s.Leader.Locks.ReleaseEscrowHolds(owner)
 	default:
 		s.Leader.Locks.Release(owner, protocol.NotReady)

@@ -69,7 +69,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	}
 
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
-	if !owner.BeginRequest(request.Priority) {
+	if !owner.BeginRequest(request.LockOptions) {
 		return refuseRead(protocol.NotReady)
 	}
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
@@ -88,7 +88,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return ReadResult{State: awaitsLock}
 	}
 	if key := s.Leader.Locks.FindRowPastBudget(owner); key != nil && !request.IsGlobalTxn {
-		r.response.Contested = &protocol.Read{Span: kvkey.Span{Start: key}}
+		r.response.ConflictingRead = &protocol.Read{Span: kvkey.Span{Start: key}}
 	}
 	if owner.HasPreceded() {
 		r.response.StableThrough = precedence.CheckPrecedence(owner, nil, now)
@@ -151,8 +151,8 @@ func (s *State) IsDecided(probe *mvcc.Probe) bool {
 // RefusePrecedence returns the response that ends a transaction whose locks cannot stay ahead of the holds.
 func (s *State) RefusePrecedence(owner *lock.Owner, outcome lock.PrecedenceOutcome) *protocol.Response {
 	s.Leader.Locks.RecordPrecedence(owner, outcome)
-	contested := &protocol.Read{Span: kvkey.Span{Start: owner.GetFirstPrecededKey()}}
-	return &protocol.Response{Status: protocol.Conflict, Contested: contested}
+	conflictingRead := &protocol.Read{Span: kvkey.Span{Start: owner.GetFirstPrecededKey()}}
+	return &protocol.Response{Status: protocol.Conflict, ConflictingRead: conflictingRead}
 }
 
 // HasLostLock reports whether owner, which may be nil, has not held each of locks since its timestamp. An owner loses

@@ -78,9 +78,9 @@ type CallOptions struct {
 	Deadline time.Time
 	// AttemptContext, if set, bounds the wait for responses. The context of RunCalls then only prevents retries.
 	AttemptContext context.Context
-	// RecoverResponse, if set, returns the response of a call whose attempt was unanswered. That is a refusal if the
+	// ResolveResponse, if set, returns the response of a call whose attempt was unanswered. That is a refusal if the
 	// attempt will never take effect. Its context derives from AttemptContext, and ends at GetOutcomeDeadline.
-	RecoverResponse func(context.Context, *Call) *protocol.Response
+	ResolveResponse func(context.Context, *Call) *protocol.Response
 }
 
 // RunCall runs a call that belongs to no transaction.
@@ -137,9 +137,9 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		var failed *Call
 		for _, c := range calls {
 			s.updateNextNode(c)
-			if options.RecoverResponse != nil && c.IsUnanswered() {
-				recoveryCtx, endWait := s.BeginWait(options.AttemptContext, s.GetOutcomeDeadline())
-				c.Response = options.RecoverResponse(recoveryCtx, c)
+			if options.ResolveResponse != nil && c.IsUnanswered() {
+				resolutionCtx, endWait := s.BeginWait(options.AttemptContext, s.GetOutcomeDeadline())
+				c.Response = options.ResolveResponse(resolutionCtx, c)
 				endWait()
 			}
 			if c.needsRetry(options.Retry) {

@@ -103,7 +103,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	c.memory = commitMemoryPool.Get().(*commitMemory)
 	effects := c.machine.Start(&t.attempts, commit.Options{
 		Region: t.gateway.host.Region, IsBulk: t.isBulk(),
-		Priority: t.getPriority(),
+		LockOptions: t.getLockOptions(),
 	})
 	var now hlc.Timestamp
 	hasGlobalWrites := false
@@ -126,7 +126,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 			event.Err = clock.Check()
 		}
 		if state == commit.Preparing || state == commit.InDoubt {
-			c.discardOverruledResults(t, effects.Messages, &event, now)
+			c.rejectFencedResults(t, effects.Messages, &event, now)
 		}
 		effects = c.machine.Step(&event, now)
 		t.sendNotice(effects.Notice)
@@ -149,7 +149,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		return effects.Err
 	}
 	refusal := &effects.Refusal
-	return t.convertStatus(refusal.Status, refusal.Group, refusal.Home, refusal.Contested)
+	return t.convertStatus(refusal.Status, refusal.Group, refusal.Home, refusal.ConflictingRead)
 }
 
 // planAttempt returns the plan of the next attempt, once no stalled frontier would refuse it.
@@ -190,7 +190,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		}
 		c.addResult(status, validThrough)
 		if status == protocol.Conflict {
-			c.results[0].Contested = g.findChangedGlobalRead(effects.GlobalReads, validThrough+1)
+			c.results[0].ConflictingRead = g.findChangedGlobalRead(effects.GlobalReads, validThrough+1)
 		}
 		return c.repeatAfterSchemaChange(ctx, t, effects)
 	case commit.Preparing:
@@ -214,8 +214,8 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 			return err
 		}
 		return c.repeatAfterSchemaChange(ctx, t, effects)
-	case commit.Fencing:
-		return c.sendFence(t, effects.Messages[0].Request)
+	case commit.LoggingAbort:
+		return c.sendAbortRecord(t, effects.Messages[0].Request)
 	case commit.CommitWait, commit.DependencyWait:
 		t.releasePins()
 		if effects.State == commit.CommitWait {
@@ -266,7 +266,7 @@ func (c *committer) hasFencedParticipant(g *Gateway) bool {
 // repeatAfterSchemaChange repeats a validation (S8) or a request for the decision (S9) that has failed on
 // the schema version, with the schema rows that the transaction has used instead.
 func (c *committer) repeatAfterSchemaChange(ctx context.Context, t *transaction, effects *commit.Effects) error {
-	isNarrowed := t.narrowAfterConflict(c.results[0].Status, c.results[0].Contested)
+	isNarrowed := t.narrowAfterConflict(c.results[0].Status, c.results[0].ConflictingRead)
 	if !isNarrowed {
 		return nil
 	}
@@ -321,7 +321,7 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 		t.session.deferral.reviewPrepare(sent.Request, sent.Response)
 		c.addResult(sent.Response.Status, sent.Response.Timestamp)
 		result := &c.results[len(c.results)-1]
-		result.Contested, result.NeedsOutcome = sent.Response.Contested, sent.Response.NeedsOutcome
+		result.ConflictingRead, result.NeedsOutcome = sent.Response.ConflictingRead, sent.Response.NeedsOutcome
 		t.attempts.RecordAlignment(sent.Response)
 	}
 	c.calls = recycleSlice(c.calls)
@@ -335,7 +335,7 @@ func (c *committer) queryParticipants(t *transaction, effects *commit.Effects) {
 	c.addResult(status, timestamp)
 }
 
-func (c *committer) sendFence(t *transaction, fence protocol.Request) error {
+func (c *committer) sendAbortRecord(t *transaction, fence protocol.Request) error {
 	ctx, endWait := t.calls.BeginWait(c.outcomeCtx, t.calls.GetOutcomeDeadline())
 	defer endWait()
 	response, err := t.gateway.router.CallLeader(ctx, fence)

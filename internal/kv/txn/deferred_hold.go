@@ -132,8 +132,8 @@ func (t *transaction) recordHoldContention(answered *escrowCall) {
 
 // reviewPrepare stops the statements of the deferred holds from deferring more, if one may have caused response.
 func (d *deferralState) reviewPrepare(request protocol.Request, response *protocol.Response) {
-	// A changed read is named as contested, and a false condition is not.
-	hasFalseCondition := response.Status == protocol.Conflict && response.Contested == nil
+	// A changed read is named as conflicting, and a false condition is not.
+	hasFalseCondition := response.Status == protocol.Conflict && response.ConflictingRead == nil
 	if !hasFalseCondition && response.Status != protocol.Blocked && response.LockWait == 0 {
 		return
 	}

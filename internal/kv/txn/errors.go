@@ -21,13 +21,13 @@ func (t *transaction) fail(err error) error {
 	return err
 }
 
-// failOn is fail for an error that the keys of contested, which may be nil, have caused.
-func (t *transaction) failOn(contested *protocol.Read, err *pgerror.Error) error {
-	if contested == nil {
+// failOn is fail for an error that the keys of conflictingRead, which may be nil, have caused.
+func (t *transaction) failOn(conflictingRead *protocol.Read, err *pgerror.Error) error {
+	if conflictingRead == nil {
 		return t.fail(err)
 	}
-	t.retry.contested = new(*contested)
-	return t.fail(&kv.ConflictError{Err: err, Span: contested.Span})
+	t.retry.conflictingRead = new(*conflictingRead)
+	return t.fail(&kv.ConflictError{Err: err, Span: conflictingRead.Span})
 }
 
 // failWithConflict fails the transaction because a row homed in home changed after it was read.
@@ -50,31 +50,31 @@ func newBudgetError() *pgerror.Error {
 
 // convertRefusal returns the error for a status that the caller cannot recover from.
 func (t *transaction) convertRefusal(refused *call) error {
-	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home, refused.Response.Contested)
+	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home, refused.Response.ConflictingRead)
 }
 
 func (t *transaction) convertStatus(
-	status protocol.Status, group clusterid.GroupID, home clusterid.RegionID, contested *protocol.Read,
+	status protocol.Status, group clusterid.GroupID, home clusterid.RegionID, conflictingRead *protocol.Read,
 ) error {
 	switch status {
 	case protocol.Conflict:
-		return t.failWithConflict(home, contested)
+		return t.failWithConflict(home, conflictingRead)
 	case protocol.TooOld:
-		return t.failOn(contested, newSerializationError("a snapshot that is too old"))
+		return t.failOn(conflictingRead, newSerializationError("a snapshot that is too old"))
 	case protocol.Discarded:
 		return t.fail(t.newDiscardedError())
 	case protocol.OverBudget:
-		return t.failOn(contested, newBudgetError())
+		return t.failOn(conflictingRead, newBudgetError())
 	case protocol.Deadlock:
 		if t.locks.areRequired && !t.isCommitting {
 			// The leader has left the locks to this victim, which can stay open at a savepoint.
 			t.releaseLocks()
 		}
-		return t.failOn(contested, pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
+		return t.failOn(conflictingRead, pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
 	case protocol.Blocked:
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
 	case protocol.Aborted:
-		return t.fail(kv.ErrForwardFenced)
+		return t.fail(kv.ErrReceiptRefused)
 	case protocol.Overloaded:
 		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
 			t.gateway.router.DescribeHome(home))

@@ -58,7 +58,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write,
 		Snapshot: t.getValidTimestamp(), SnapshotLag: t.snapshot.timestamp.Sub(t.getValidTimestamp()),
 		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
-		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
+		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, LockOptions: t.getLockOptions(),
 		AddsUpdateLock: c.addsUpdateLock,
 	}
 	if t.isRemote(c.Home) {

@@ -37,7 +37,7 @@ func (g *Gateway) runForwarded(caller transport.Request) {
 		response.Status = protocol.NotReady
 	default:
 		origin := kv.ForwardOrigin{Group: request.Group, ID: kv.ForwardID{Gateway: caller.From, SentAt: request.SentAt}}
-		if reply, isFenced := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); isFenced {
+		if reply, isReceiptRefused := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); isReceiptRefused {
 			response = protocol.Response{Status: protocol.NotReady}
 		} else {
 			response = protocol.Response{Rows: []kvrow.Row{reply}}
@@ -96,7 +96,7 @@ func (g *Gateway) Forward(
 	callOptions := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
 	if !target.IsQuery {
 		callOptions.AttemptContext = g.ctx // Abandoning an attempt would only make its outcome unknown.
-		callOptions.RecoverResponse = g.recoverForwardResponse
+		callOptions.ResolveResponse = g.resolveForwardResponse
 	}
 	err := g.router.RunCall(ctx, &c.call, options, callOptions)
 	if c.Response == nil || c.IsUnanswered() && len(c.Response.Rows) == 0 {
@@ -113,8 +113,8 @@ func (g *Gateway) RouteSpan(span kvkey.Span) (clusterid.GroupID, []byte) {
 	return g.router.RouteSpan(span, false)
 }
 
-// recoverForwardResponse implements router.CallOptions.RecoverResponse with the request's receipt (S28).
-func (g *Gateway) recoverForwardResponse(ctx context.Context, unanswered *call) *protocol.Response {
+// resolveForwardResponse implements router.CallOptions.ResolveResponse with the request's receipt (S28).
+func (g *Gateway) resolveForwardResponse(ctx context.Context, unanswered *call) *protocol.Response {
 	request := unanswered.Request.(*protocol.ForwardRequest)
 	lookup := &protocol.ReceiptRequest{Group: request.Group, ID: kv.ForwardID{Gateway: g.host.Node, SentAt: request.SentAt}}
 	switch response, err := g.router.CallLeader(ctx, lookup); {

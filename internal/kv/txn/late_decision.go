@@ -20,9 +20,9 @@ const (
 
 var errFencedParticipant = errors.New("a participant has been fenced")
 
-// discardOverruledResults makes the outcome of a local attempt unknown if the results in event would commit it, and
+// rejectFencedResults makes the outcome of a local attempt unknown if the results in event would commit it, and
 // a recovery may have aborted it, because a copy lacks its prepare (S20). The attempt was planned at plannedAt.
-func (c *committer) discardOverruledResults(
+func (c *committer) rejectFencedResults(
 	t *transaction, prepares []commit.Message, event *commit.Event, plannedAt hlc.Timestamp,
 ) {
 	isRefusal := func(result commit.Result) bool {

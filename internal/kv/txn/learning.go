@@ -144,28 +144,28 @@ func (t *transaction) findLockInHindsight(learned *learnedLock) kv.ReadLock {
 	return kv.NoReadLock
 }
 
-// learnFromConflict blames the statements whose reads or holds t.retry.contested names.
+// learnFromConflict blames the statements whose reads or holds t.retry.conflictingRead names.
 func (t *transaction) learnFromConflict() {
-	contested := t.retry.contested
-	if contested == nil {
+	conflictingRead := t.retry.conflictingRead
+	if conflictingRead == nil {
 		return
 	}
-	index, now := kvkey.GetIndexID(contested.Span.Start), t.gateway.host.Clock.Latest()
+	index, now := kvkey.GetIndexID(conflictingRead.Span.Start), t.gateway.host.Clock.Latest()
 	isBlamedRead := func(read protocol.Read) bool {
-		return read.Columns == contested.Columns && read.Span.Overlaps(contested.Span)
+		return read.Columns == conflictingRead.Columns && read.Span.Overlaps(conflictingRead.Span)
 	}
 	for statement, extent := range t.reads.statements {
 		isBlamedHold := func(condition conditionRead) bool {
-			return contested.Span.Contains(condition.key) && t.needsExactRow(statement, &condition)
+			return conflictingRead.Span.Contains(condition.key) && t.needsExactRow(statement, &condition)
 		}
 		needed, taken := kv.NoReadLock, t.getTakenLock(statement, index)
 		if slices.ContainsFunc(t.reads.getConditionsOf(statement), isBlamedHold) {
 			needed = kv.HoldUpdateLock
 		} else if slices.ContainsFunc(t.reads.getReadsOf(statement), isBlamedRead) {
-			needed = t.findNeededLock(statement, index, contested.Columns&taken.columns)
+			needed = t.findNeededLock(statement, index, conflictingRead.Columns&taken.columns)
 		}
 		// A shared lock on a global row would turn every local transaction with that statement into a global one.
-		isTooSlow := needed == kv.SharedReadLock && kvkey.GetPartition(contested.Span.Start).Home == clusterid.GlobalHome
+		isTooSlow := needed == kv.SharedReadLock && kvkey.GetPartition(conflictingRead.Span.Start).Home == clusterid.GlobalHome
 		if extent.profile != nil && needed > taken.lock && !isTooSlow && !index.IsInternal() {
 			extent.profile.RecordConflict(index, needed, now)
 		}

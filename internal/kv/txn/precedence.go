@@ -70,7 +70,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = c.read.GetFirstKey(), false
 			t.locks.hasSchema = t.locks.hasSchema || kvkey.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
-		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
+		c.read.IsGlobalTxn, c.read.LockOptions = t.isGlobalTxn(), t.getLockOptions()
 		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
 		c.read.PrecedesOnlyIfHot = t.locks.waitsForHolds()
 		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
@@ -95,8 +95,8 @@ func (t *transaction) recordGrant(c *readCall) {
 	}
 	t.recordStability(response)
 	t.locks.hasHotRow = t.locks.hasHotRow || response.HasHotRow
-	if response.Contested != nil {
-		t.locks.pastBudget = response.Contested
+	if response.ConflictingRead != nil {
+		t.locks.pastBudget = response.ConflictingRead
 	}
 	if c.read.TakesLocks() {
 		t.locks.hasExactLock = true

@@ -19,7 +19,7 @@ func (g *Gateway) isClockConfirmed(now hlc.Timestamp) bool {
 	if g.host.GetGlobalDecided() < now {
 		return false
 	}
-	g.host.Clock.MarkAnchored()
+	g.host.Clock.MarkQuorumVerified()
 	g.hasSeenCurrentLog.Store(true)
 	return true
 }
@@ -28,14 +28,14 @@ func (g *Gateway) isClockConfirmed(now hlc.Timestamp) bool {
 func (g *Gateway) ConfirmClock() { g.isClockConfirmed(g.host.Clock.Now()) }
 
 // awaitsClockConfirmation reports whether a read must be fresh, because the clock may be too early to measure a
-// staleness bound from. Without a reachable global quorum, stale reads continue if the clock is anchored.
+// staleness bound from. Without a reachable global quorum, stale reads continue if the clock is quorum-verified.
 func (t *transaction) awaitsClockConfirmation() bool {
 	host := t.gateway.host
 	if !t.snapshot.isStale() || !t.reads.hasSchema || !t.statement.RequiresConfirmedClock {
 		return false
 	}
 	isConfirmed := t.gateway.isClockConfirmed(host.Clock.Latest())
-	return !host.Clock.IsAnchored() ||
+	return !host.Clock.IsQuorumVerified() ||
 		!isConfirmed && host.GetTopology().Groups[clusterid.GlobalGroup].HasQuorum(host.Transport.IsReachable)
 }
 

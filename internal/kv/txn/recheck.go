@@ -60,7 +60,7 @@ func (t *transaction) findChangedReadSince(ctx context.Context, reads []protocol
 			}
 		}
 		if !isSame {
-			return cmp.Or(c.Response.Contested, &c.read.Checks[0]), nil
+			return cmp.Or(c.Response.ConflictingRead, &c.read.Checks[0]), nil
 		}
 	}
 	batch.release()

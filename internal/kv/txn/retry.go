@@ -31,8 +31,8 @@ type retryPolicy struct {
 	restartCount int
 	// locksReads makes every regional read take a shared lock.
 	locksReads bool
-	// contested names the keys that caused the transaction's failure, if they are known.
-	contested         *protocol.Read
+	// conflictingRead names the keys that caused the transaction's failure, if they are known.
+	conflictingRead   *protocol.Read
 	hasGlobalConflict bool
 }
 
@@ -72,7 +72,7 @@ func (p *retryPolicy) getHistoryAfter(start hlc.Timestamp, failure error, wasRem
 	history.wasVictim = history.wasVictim || pgerror.GetCode(failure) == pgerrcode.DeadlockDetected
 	if p.hasGlobalConflict {
 		history.globalConflictCount++
-		if p.contested == nil || kvkey.GetIndexID(p.contested.Span.Start).IsInternal() {
+		if p.conflictingRead == nil || kvkey.GetIndexID(p.conflictingRead.Span.Start).IsInternal() {
 			history.schemaConflictCount++
 		}
 	}
@@ -99,10 +99,10 @@ func (t *transaction) StopLockingReads() { t.retry.locksReads = false }
 // ExemptFromBudget implements kv.Txn.
 func (t *transaction) ExemptFromBudget() { t.options.IsInteractive = false }
 
-func (t *transaction) getPriority() protocol.Priority {
+func (t *transaction) getLockOptions() protocol.LockOptions {
 	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
 	isInteractive := t.options.IsInteractive && !t.locks.hasSchema && !t.isBulk()
-	return protocol.Priority{
+	return protocol.LockOptions{
 		FirstStart: t.retry.history.firstStart, IsInteractive: isInteractive, IsContended: t.locks.hasWaited,
 		WasVictim: t.retry.history.wasVictim, HasExactLock: t.locks.hasExactLock,
 		KeepsLocks: t.locks.areRequired, RequestNumber: t.locks.requestNumber, ProcessID: t.options.ProcessID,

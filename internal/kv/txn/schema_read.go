@@ -63,9 +63,9 @@ func (t *transaction) narrowSchemaRead() bool {
 	return true
 }
 
-// narrowAfterConflict is narrowSchemaRead if status and contested report a change of the schema version.
-func (t *transaction) narrowAfterConflict(status protocol.Status, contested *protocol.Read) bool {
-	if status != protocol.Conflict || contested == nil || !isSchemaRead(*contested) {
+// narrowAfterConflict is narrowSchemaRead if status and conflictingRead report a change of the schema version.
+func (t *transaction) narrowAfterConflict(status protocol.Status, conflictingRead *protocol.Read) bool {
+	if status != protocol.Conflict || conflictingRead == nil || !isSchemaRead(*conflictingRead) {
 		return false
 	}
 	return t.narrowSchemaRead()

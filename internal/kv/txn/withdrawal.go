@@ -36,7 +36,7 @@ func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
 	t.locks.statement.hasYielded = true
 	restart := t.restartStatement()
 	t.withdrawRequests(t.locks.statement.firstRequest)
-	if err := t.awaitKey(ctx, victim.Group, bytes.Clone(victim.Response.Contested.Span.Start)); err != nil {
+	if err := t.awaitKey(ctx, victim.Group, bytes.Clone(victim.Response.ConflictingRead.Span.Start)); err != nil {
 		t.locks.statement.isRestarting = false
 		t.withdrawRequests(t.locks.requestNumber)
 		return err

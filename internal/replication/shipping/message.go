@@ -16,8 +16,8 @@ type Header struct {
 	CommittedTerm uint64
 }
 
-// Shipment carries committed entries, possibly none, from a source to a subscriber.
-type Shipment struct {
+// EntryBatch carries committed entries, possibly none, from a source to a subscriber.
+type EntryBatch struct {
 	Header
 	PreviousIndex uint64
 	Entries       [][]byte
@@ -32,7 +32,7 @@ type Shipment struct {
 }
 
 // Code implements codec.Message.
-func (s *Shipment) Code(c *codec.Codec) {
+func (s *EntryBatch) Code(c *codec.Codec) {
 	codec.Uint(c, &s.PreviousIndex)
 	codec.Slice(c, &s.Entries, codec.Bytes)
 	s.Closed.Code(c)
@@ -47,13 +47,13 @@ func (s *Shipment) Code(c *codec.Codec) {
 }
 
 // IsTrimmed reports that the source no longer has the entry after PreviousIndex.
-func (s *Shipment) IsTrimmed() bool { return s.PreviousIndex < s.BaseIndex }
+func (s *EntryBatch) IsTrimmed() bool { return s.PreviousIndex < s.BaseIndex }
 
 // GetLastIndex returns PreviousIndex if there are no entries.
-func (s *Shipment) GetLastIndex() uint64 { return s.PreviousIndex + uint64(len(s.Entries)) }
+func (s *EntryBatch) GetLastIndex() uint64 { return s.PreviousIndex + uint64(len(s.Entries)) }
 
 // GetEntriesAfter returns the entries that continue a log which ends at index.
-func (s *Shipment) GetEntriesAfter(index uint64) [][]byte {
+func (s *EntryBatch) GetEntriesAfter(index uint64) [][]byte {
 	if index < s.PreviousIndex || index >= s.GetLastIndex() {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (s *Shipment) GetEntriesAfter(index uint64) [][]byte {
 }
 
 // GetDataSize returns the bytes of all entries.
-func (s *Shipment) GetDataSize() (size int) {
+func (s *EntryBatch) GetDataSize() (size int) {
 	for _, data := range s.Entries {
 		size += len(data)
 	}

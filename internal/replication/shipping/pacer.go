@@ -29,8 +29,8 @@ const (
 
 // Pacer limits the backlogs that one replica sends to other regions. The caller sets the exported fields.
 type Pacer struct {
-	Host Host
-	Feed *Feed
+	Host       Host
+	EntryCache *EntryCache
 
 	catchUps map[clusterid.NodeID]*catchUp
 }
@@ -40,8 +40,8 @@ type catchUp struct {
 	surplusPerTick int
 	// credit is in bytes. One message may overdraw it.
 	credit int
-	// feedOffset is the end of the feed at the last tick.
-	feedOffset             int
+	// entryCacheOffset is the end of the entry cache at the last tick.
+	entryCacheOffset       int
 	expiresAt, probesUntil time.Duration
 	// clearAt is the latest time at which the path is known to have had no queue.
 	clearAt     atomic.Int64
@@ -58,7 +58,7 @@ func (p *Pacer) RequestCredit(node clusterid.NodeID) int {
 	if c == nil {
 		c = &catchUp{
 			surplusPerTick: initialSurplusPerTick, credit: maxSavedTickCount * initialSurplusPerTick,
-			feedOffset: p.Feed.getEndOffset(),
+			entryCacheOffset: p.EntryCache.getEndOffset(),
 		}
 		c.clearAt.Store(int64(p.Host.GetTime()))
 		if p.catchUps == nil {
@@ -82,7 +82,7 @@ func (p *Pacer) SpendCredit(node clusterid.NodeID, byteCount int) {
 
 // HandleTick runs once per tick.
 func (p *Pacer) HandleTick() {
-	now, feedOffset := p.Host.GetTime(), p.Feed.getEndOffset()
+	now, entryCacheOffset := p.Host.GetTime(), p.EntryCache.getEndOffset()
 	for node, c := range p.catchUps {
 		switch {
 		case now >= c.expiresAt:
@@ -93,12 +93,12 @@ func (p *Pacer) HandleTick() {
 			c.isCongested = false
 			c.clearAt.Store(int64(now))
 		}
-		addedCredit := minCatchUpFactor * max(feedOffset-c.feedOffset, 0) // A snapshot resets the offsets.
+		addedCredit := minCatchUpFactor * max(entryCacheOffset-c.entryCacheOffset, 0) // A snapshot resets the offsets.
 		if !c.isCongested {
 			addedCredit += c.surplusPerTick
 		}
 		c.credit = min(c.credit, maxSavedTickCount*c.surplusPerTick) + max(addedCredit, minSurplusPerTick)
-		c.feedOffset = feedOffset
+		c.entryCacheOffset = entryCacheOffset
 	}
 }
 

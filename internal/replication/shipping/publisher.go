@@ -11,13 +11,13 @@ import (
 
 // Publisher ships a replica's feed to its subscribers. The caller sets the exported fields before any call.
 type Publisher struct {
-	Host  Host
-	Group clusterid.GroupID
-	Feed  *Feed
-	Pacer *Pacer
-	// GetHeader returns the current state of the replica. Its closed timestamp has an index in Feed.
+	Host       Host
+	Group      clusterid.GroupID
+	EntryCache *EntryCache
+	Pacer      *Pacer
+	// GetHeader returns the current state of the replica. Its closed timestamp has an index in EntryCache.
 	GetHeader func() Header
-	// GetInterval returns the time between the paced shipments to one kind of subscriber.
+	// GetInterval returns the time between the paced entry batches to one kind of subscriber.
 	GetInterval func(hasReaders, isWitness bool) time.Duration
 
 	cursors []*cursor
@@ -36,10 +36,10 @@ type cursor struct {
 	readUntil time.Duration
 	// shippedAt is when Ship last served it.
 	shippedAt time.Duration
-	// wasShipped is cleared by each renewal. A renewal that finds it clear gets an empty shipment,
+	// wasShipped is cleared by each renewal. A renewal that finds it clear gets an empty entry batch,
 	// which reveals a lost one.
 	wasShipped bool
-	// hasCaughtUp is set once sentIndex has reached the end of the feed. Until then Pacer limits the shipments.
+	// hasCaughtUp is set once sentIndex has reached the end of the entry cache. Until then Pacer limits the entry batches.
 	hasCaughtUp bool
 }
 
@@ -66,7 +66,7 @@ func (p *Publisher) HandleSubscription(from clusterid.NodeID, request *Subscript
 		c.readUntil = now + ReaderRetention
 	}
 	if !c.wasShipped {
-		p.sendShipment(c, p.GetHeader())
+		p.sendEntryBatch(c, p.GetHeader())
 	}
 	c.wasShipped = false
 }
@@ -92,7 +92,7 @@ func (p *Publisher) ListSubscribers() (nodes []clusterid.NodeID) {
 	return nodes
 }
 
-// GetAcknowledgedIndex returns the highest index that all subscribers have. A subscriber below the base of the feed
+// GetAcknowledgedIndex returns the highest index that all subscribers have. A subscriber below the base of the entry cache
 // is fetching a snapshot or older entries, and will resume from this feed.
 func (p *Publisher) GetAcknowledgedIndex() uint64 {
 	index := uint64(math.MaxUint64)
@@ -126,10 +126,10 @@ func (p *Publisher) Ship(isPaced bool) {
 		}
 		c.shippedAt = now
 		for p.getShippableSize(c) > 0 {
-			p.sendShipment(c, header)
+			p.sendEntryBatch(c, header)
 		}
 		if c.sentLeader != header.Leader || c.sentClosed < header.Closed.Timestamp && c.sentIndex >= header.Closed.Index {
-			p.sendShipment(c, header)
+			p.sendEntryBatch(c, header)
 		}
 	}
 }
@@ -137,9 +137,9 @@ func (p *Publisher) Ship(isPaced bool) {
 // getShippableSize returns the size of the next batch of entries, if it is positive.
 func (p *Publisher) getShippableSize(c *cursor) int {
 	switch {
-	case c.sentIndex < p.Feed.base || c.sentIndex >= p.Feed.GetLastIndex():
+	case c.sentIndex < p.EntryCache.base || c.sentIndex >= p.EntryCache.GetLastIndex():
 		return 0
-	case p.Feed.GetOffset(c.sentIndex)-p.Feed.GetOffset(c.acknowledgedIndex) >= maxUnacknowledgedSize:
+	case p.EntryCache.GetOffset(c.sentIndex)-p.EntryCache.GetOffset(c.acknowledgedIndex) >= maxUnacknowledgedSize:
 		return 0
 	case c.hasCaughtUp:
 		return MaxBatchSize
@@ -147,21 +147,21 @@ func (p *Publisher) getShippableSize(c *cursor) int {
 	return min(p.Pacer.RequestCredit(c.node), MaxBatchSize)
 }
 
-func (p *Publisher) sendShipment(c *cursor, header Header) {
-	outgoing := Shipment{Header: header, PreviousIndex: c.sentIndex, BaseIndex: p.Feed.base, IsForWitness: c.isWitness}
+func (p *Publisher) sendEntryBatch(c *cursor, header Header) {
+	outgoing := EntryBatch{Header: header, PreviousIndex: c.sentIndex, BaseIndex: p.EntryCache.base, IsForWitness: c.isWitness}
 	if batchSize := p.getShippableSize(c); batchSize > 0 {
-		if header.CommittedIndex == p.Feed.GetLastIndex() {
-			outgoing.BacklogBytes = uint64(p.Feed.getDataSizeAfter(c.sentIndex))
+		if header.CommittedIndex == p.EntryCache.GetLastIndex() {
+			outgoing.BacklogBytes = uint64(p.EntryCache.getDataSizeAfter(c.sentIndex))
 		}
-		outgoing.Entries = p.Feed.ListDataAfter(c.sentIndex, batchSize)
+		outgoing.Entries = p.EntryCache.ListDataAfter(c.sentIndex, batchSize)
 		if c.sentIndex = outgoing.GetLastIndex(); c.sentIndex < header.Closed.Index {
-			outgoing.EarlierClosed = p.Feed.FindClosed(c.sentIndex)
+			outgoing.EarlierClosed = p.EntryCache.FindClosed(c.sentIndex)
 		}
 	}
 	if !c.hasCaughtUp {
 		p.Pacer.SpendCredit(c.node, outgoing.GetDataSize())
-		c.hasCaughtUp = c.sentIndex >= p.Feed.GetLastIndex()
+		c.hasCaughtUp = c.sentIndex >= p.EntryCache.GetLastIndex()
 	}
 	c.sentClosed, c.sentLeader, c.wasShipped = header.Closed.Timestamp, header.Leader, true
-	p.Host.SendShipment(c.node, p.Group, outgoing)
+	p.Host.SendEntryBatch(c.node, p.Group, outgoing)
 }

@@ -1,14 +1,14 @@
 // Package shipping copies a group's committed entries and closed timestamps between nodes, outside Raft.
 //
-// A Publisher sends the Feed of a replica to each Subscriber that asks for it. A subscription is soft state: the
+// A Publisher sends the EntryCache of a replica to each Subscriber that asks for it. A subscription is soft state: the
 // publisher keeps a cursor while the subscriber renews it, and either side may restart without telling the other.
 //
 //   - Only committed entries are shipped, so a subscriber may take them from any source, and from several at once.
 //   - A closed timestamp travels with its index, and takes effect only once the receiver has that entry.
-//   - A shipment names the index that it follows. After a lost one the subscriber rewinds the cursor.
+//   - An entry batch names the index that it follows. After a lost one the subscriber rewinds the cursor.
 //
 // For example, a subscriber at index 7 sends ActionRewind, and the publisher ships (7, 9] and (9, 12]. If the first is
-// lost, the second reveals the gap and the subscriber rewinds to 7 again. If the feed has meanwhile dropped entry 8,
+// lost, the second reveals the gap and the subscriber rewinds to 7 again. If the entry cache has meanwhile dropped entry 8,
 // the answer has IsTrimmed, and the subscriber's owner must find the entries, or a snapshot, elsewhere.
 //
 // The package starts no goroutine, takes no lock and reads no clock. Its caller serializes all calls.
@@ -40,7 +40,7 @@ type Host interface {
 	// GetNextTick returns the node's first tick of interval that is later than after.
 	GetNextTick(after, interval time.Duration) time.Duration
 	IsInLocalRegion(clusterid.NodeID) bool
-	SendShipment(to clusterid.NodeID, group clusterid.GroupID, outgoing Shipment)
+	SendEntryBatch(to clusterid.NodeID, group clusterid.GroupID, outgoing EntryBatch)
 	SendSubscription(to clusterid.NodeID, group clusterid.GroupID, request Subscription)
 
 	// These are methods of transport.Transport.

@@ -25,7 +25,7 @@ type Subscriber struct {
 	Candidates
 	// GetLastIndex returns the end of the owner's log.
 	GetLastIndex func() uint64
-	// HasReaders reports whether fresh reads wait for the shipments.
+	// HasReaders reports whether fresh reads wait for the entry batches.
 	HasReaders func() bool
 
 	sources []*source
@@ -179,9 +179,9 @@ func (s *Subscriber) sendSubscription(to *source, action Action) {
 	})
 }
 
-// RecordShipment acknowledges incoming, or rewinds its source. lastIndex was the end of the owner's log when incoming
+// RecordEntryBatch acknowledges incoming, or rewinds its source. lastIndex was the end of the owner's log when incoming
 // arrived. It reports whether a current source has dropped the entry after lastIndex.
-func (s *Subscriber) RecordShipment(from clusterid.NodeID, incoming *Shipment, lastIndex uint64) (isNextEntryDropped bool) {
+func (s *Subscriber) RecordEntryBatch(from clusterid.NodeID, incoming *EntryBatch, lastIndex uint64) (isNextEntryDropped bool) {
 	switch sender := s.findSource(from); {
 	case sender == nil:
 	case incoming.IsTrimmed() && incoming.PreviousIndex >= lastIndex:
@@ -196,7 +196,7 @@ func (s *Subscriber) RecordShipment(from clusterid.NodeID, incoming *Shipment, l
 	return false
 }
 
-func (s *Subscriber) recordDelivery(sender *source, incoming *Shipment) {
+func (s *Subscriber) recordDelivery(sender *source, incoming *EntryBatch) {
 	sender.hasDelivered = true
 	if len(incoming.Entries) > 0 || incoming.Closed.Timestamp > sender.reportedClosed {
 		sender.reportedClosed, sender.stallsAt = incoming.Closed.Timestamp, s.getStallDeadline(sender.node)

@@ -262,7 +262,7 @@ func (r *Recovery) listRegionsToCheck(ctx context.Context, isRequested bool) (re
 
 func awaitsRepair(catalog *schema.Catalog, region clusterid.RegionID) bool {
 	return slices.ContainsFunc(catalog.ListBaseTables(), func(relation *schema.Table) bool {
-		return slices.Contains(relation.Damage.UnrepairedHomes, region)
+		return slices.Contains(relation.RepairState.UnrepairedHomes, region)
 	})
 }
 

@@ -122,15 +122,15 @@ func (p *restorePlan) listTables() []*schema.Table {
 func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 	relation := schema.Clone(original)
 	relation.Locality.Partition = p.convertPartition(relation.Locality.Partition)
-	relation.Damage = schema.Damage{} // A backup has no entries of an unrepaired index.
+	relation.RepairState = schema.RepairState{} // A backup has no entries of an unrepaired index.
 	for i, index := range original.Indexes {
 		converted := &relation.Indexes[i]
 		converted.Keyspace, converted.StorageID = p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID]
 		var homes []clusterid.RegionID
-		for _, home := range original.Damage.IncompleteHomes[index.StorageID] {
+		for _, home := range original.RepairState.IncompleteHomes[index.StorageID] {
 			homes = append(homes, p.convertPartition(kvkey.Partition{Home: home}).Home)
 		}
-		relation.Damage.AddIncompleteHomes(converted.StorageID, homes)
+		relation.RepairState.AddIncompleteHomes(converted.StorageID, homes)
 		converted.UpgradedHomes = nil // The regions of this cluster may have other identifiers.
 	}
 	if relation.Sequence != nil {

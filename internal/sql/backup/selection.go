@@ -159,7 +159,7 @@ func (s *selection) detachRelation(relation *schema.Table) {
 	for i := range relation.Indexes {
 		relation.Indexes[i].Keyspace, relation.Indexes[i].StorageID = 0, 0
 	}
-	relation.Damage, relation.LastTruncation, relation.CopiedStorageID = schema.Damage{}, schema.Truncation{}, 0
+	relation.RepairState, relation.LastTruncation, relation.CopiedStorageID = schema.RepairState{}, schema.Truncation{}, 0
 }
 
 func holdsObjectOIDs(t types.Type) bool {
@@ -321,7 +321,7 @@ func (s *selection) putDescriptors() (relations map[schema.OID]*schema.Table) {
 // attachRelation gives relation its storage, and its new schema.
 func (s *selection) attachRelation(relation, original *schema.Table) {
 	stored := s.convertRelation(original)
-	relation.Locality, relation.Damage = stored.Locality, stored.Damage
+	relation.Locality, relation.RepairState = stored.Locality, stored.RepairState
 	for i, index := range stored.Indexes {
 		relation.Indexes[i].Keyspace, relation.Indexes[i].StorageID, relation.Indexes[i].UpgradedHomes = index.Keyspace, index.StorageID, nil
 	}

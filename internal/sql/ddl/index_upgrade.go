@@ -162,8 +162,8 @@ func (m *Manager) publishUpgrade(ctx context.Context, txn kv.Txn, upgrade *jobsp
 		home := clusterid.RegionID(number)
 		index.UpgradedHomes = schema.SetMembership(index.UpgradedHomes, home, true)
 		if counters[fmt.Sprint(incompleteCounter, home)] > 0 {
-			homes := schema.SetMembership(upgraded.Damage.IncompleteHomes[index.StorageID], home, true)
-			upgraded.Damage.AddIncompleteHomes(index.StorageID, homes)
+			homes := schema.SetMembership(upgraded.RepairState.IncompleteHomes[index.StorageID], home, true)
+			upgraded.RepairState.AddIncompleteHomes(index.StorageID, homes)
 		}
 	}
 	if len(listOutdatedHomes(index, layout.Homes)) == 0 {

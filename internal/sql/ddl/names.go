@@ -164,7 +164,7 @@ func appendColumn(relation *schema.Table, column schema.Column) *schema.Column {
 	if relation.NextColumnID > schema.MaxColumnID {
 		fail(pgerrcode.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
 	}
-	if len(relation.Damage.UnrepairedHomes) > 0 {
+	if len(relation.RepairState.UnrepairedHomes) > 0 {
 		pgerror.Raise(relation.NewUnrepairedError())
 	}
 	column.ID = relation.NextColumnID

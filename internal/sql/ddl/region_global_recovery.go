@@ -35,7 +35,7 @@ func FinishGlobalRecovery(
 		for _, relation := range editor.ListBaseTables() {
 			if needsRepair && relation.Locality.Kind != schema.Global {
 				edited := schema.Clone(relation)
-				edited.Damage.UnrepairedHomes = table.NewLayout(relation, m.getRegions(editor.Catalog)).Homes
+				edited.RepairState.UnrepairedHomes = table.NewLayout(relation, m.getRegions(editor.Catalog)).Homes
 				editor.Put(edited)
 			}
 		}

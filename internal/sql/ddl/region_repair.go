@@ -65,7 +65,7 @@ func (e *RegionEditor) PrepareForRecoveredRows(
 		isUnrepaired := func(relation *schema.Table) bool { return slices.Contains(unrepaired, relation.OID) }
 		for _, relation := range editor.FilterTables(isUnrepaired) {
 			edited := cloneForRepair(relation)
-			edited.Damage.UnrepairedHomes = schema.SetMembership(edited.Damage.UnrepairedHomes, e.region, true)
+			edited.RepairState.UnrepairedHomes = schema.SetMembership(edited.RepairState.UnrepairedHomes, e.region, true)
 			editor.Put(edited)
 		}
 		for _, index := range serialIndexes {
@@ -79,7 +79,7 @@ func (c *IntegrityCheck) repairTables(ctx context.Context, e *RegionEditor) erro
 	_, layouts, err := e.ListTables(ctx)
 	for _, isUnrepaired := range []bool{true, false} {
 		for _, layout := range layouts {
-			if slices.Contains(layout.Table.Damage.UnrepairedHomes, e.region) == isUnrepaired {
+			if slices.Contains(layout.Table.RepairState.UnrepairedHomes, e.region) == isUnrepaired {
 				err = cmp.Or(err, c.repairTable(ctx, e, layout))
 			}
 		}
@@ -94,10 +94,10 @@ func (c *IntegrityCheck) repairTable(ctx context.Context, e *RegionEditor, layou
 		incomplete = append(incomplete, checker.IncompleteIndexes...)
 		repaired.NextColumnID = max(repaired.NextColumnID, checker.LastColumnID+1)
 	})
-	old := layout.Table.Damage
-	repaired.Damage = schema.Damage{UnrepairedHomes: schema.SetMembership(old.UnrepairedHomes, e.region, false)}
+	old := layout.Table.RepairState
+	repaired.RepairState = schema.RepairState{UnrepairedHomes: schema.SetMembership(old.UnrepairedHomes, e.region, false)}
 	for _, index := range repaired.Indexes {
-		repaired.Damage.AddIncompleteHomes(index.StorageID, schema.SetMembership(
+		repaired.RepairState.AddIncompleteHomes(index.StorageID, schema.SetMembership(
 			old.IncompleteHomes[index.StorageID], e.region, slices.Contains(incomplete, index.StorageID)))
 	}
 	if err != nil || schema.Equal(repaired, cloneForRepair(layout.Table)) {
@@ -114,7 +114,7 @@ func (c *IntegrityCheck) repairTable(ctx context.Context, e *RegionEditor, layou
 
 func (e *RegionEditor) planRepairPasses(layout *table.Layout) (passes []integrityPass) {
 	rows := layout.Primary().GetHomeSpan(e.region)
-	if slices.Contains(layout.Table.Damage.UnrepairedHomes, e.region) {
+	if slices.Contains(layout.Table.RepairState.UnrepairedHomes, e.region) {
 		passes = append(passes, integrityPass{layout.Table, rows, (*dml.IntegrityChecker).FindLastColumn})
 	}
 	for position := 1; position < len(layout.Indexes); position++ {

@@ -91,8 +91,8 @@ type Statement struct {
 	cursors        sync.Pool
 }
 
-// HasLastingCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.
-func (st *Statement) HasLastingCalls() bool {
+// HasNonTransactionalCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.
+func (st *Statement) HasNonTransactionalCalls() bool {
 	return st.CallEffects.HasAny(builtin.ChangesSequences | builtin.UsesAdvisoryLocks)
 }
 

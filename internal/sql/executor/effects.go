@@ -58,7 +58,7 @@ func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
 	isPureQuery := compiled.Command == "SELECT" && !compiled.Writes && !compiled.HasSideEffects
 	effects = findSyntacticEffects(st) & MaySpeculate
 	effects.addIf(MayWrite, compiled.Writes)
-	effects.addIf(NeedsFreshReads, compiled.Writes || compiled.HasLastingCalls())
+	effects.addIf(NeedsFreshReads, compiled.Writes || compiled.HasNonTransactionalCalls())
 	effects.addIf(IsForwardable, (compiled.Writes || isPureQuery) && !st.IsInner && !returnsRecord(compiled))
 	effects.addIf(IsSingleUpdate, compiled.Command == "UPDATE" && len(compiled.Mutations) == 1)
 	if compiled.HasTriggers {

@@ -56,13 +56,13 @@ func newWorker(node *Node) *worker {
 func (w *worker) isReusable() bool { return !w.hasTimerFired && w.executor.Context.Ctx.Err() == nil }
 
 // serveRequest returns the encoded response to an encoded request, unless that must be sent again.
-func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (reply []byte, isFenced bool) {
+func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (reply []byte, isReceiptRefused bool) {
 	t := w.executor.Txn
 	w.receipt = kv.Receipt{Group: origin.Group, Requests: append(w.receipt.Requests[:0], origin.ID)}
 	if err := w.runRequest(encoded); err != nil {
 		t.RollBack()
 		w.recordError(err)
-		isFenced = errors.Is(err, kv.ErrForwardFenced)
+		isReceiptRefused = errors.Is(err, kv.ErrReceiptRefused)
 	}
 	if reply = w.receipt.Result; reply == nil {
 		reply = w.encodeResponse()
@@ -72,7 +72,7 @@ func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (reply []
 	clear(w.parameters)
 	w.request, w.response, w.statement, w.plan = request{}, response{}, nil, nil
 	w.receipt.Result = nil
-	return reply, isFenced
+	return reply, isReceiptRefused
 }
 
 func (w *worker) encodeResponse() []byte {

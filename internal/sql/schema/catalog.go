@@ -122,7 +122,7 @@ func (c *Catalog) add(descriptor Descriptor) {
 			if index := &table.Indexes[i]; index.IsOutdated() {
 				c.outdatedIndexes[index.StorageID] = index
 			}
-			if i > 0 && len(table.Damage.UnrepairedHomes) > 0 {
+			if i > 0 && len(table.RepairState.UnrepairedHomes) > 0 {
 				c.unrepairedTables[table.Indexes[i].StorageID] = table
 			}
 		}

@@ -68,9 +68,9 @@ type Table struct {
 	ReplicaIdentity ReplicaIdentity    `json:",omitempty"`
 	// LastTruncation and CopiedStorageID tell a decoder why the primary index has new storage. The latter is from the last
 	// rewrite that was the only statement of its transaction.
-	LastTruncation  Truncation `json:",omitzero"`
-	CopiedStorageID uint32     `json:",omitempty"`
-	Damage          Damage     `json:",omitzero"`
+	LastTruncation  Truncation  `json:",omitzero"`
+	CopiedStorageID uint32      `json:",omitempty"`
+	RepairState     RepairState `json:"Damage,omitzero"`
 }
 
 // MaxColumnID bounds the columns of a table, dropped ones included, as in PostgreSQL.

@@ -84,7 +84,7 @@ func (m *Manager) decodeGrants(row kvrow.Row, txn kv.Txn) (grants grantList, err
 // getKeyPrefix puts table locks under the read lease, because every statement depends on them.
 func getKeyPrefix(space Space) []byte {
 	partition := kvkey.UnleasedGlobal
-	if space == TableSpace || space == fenceSpace {
+	if space == TableSpace || space == fencingTokenSpace {
 		partition = kvkey.LeasedGlobal
 	}
 	return append(kvkey.AppendIndexPrefix(nil, partition, kvkey.SchemaKeyspace, schema.AdvisoryLockIndex), byte(space))
@@ -311,7 +311,7 @@ func (s *grantStore) tryFencing(ctx context.Context, held lease, options Options
 		if err != nil || len(blockers) > 0 {
 			return err
 		}
-		if err := writeFences(txn, held); err != nil {
+		if err := writeFencingTokens(txn, held); err != nil {
 			return err
 		}
 		return s.writeGrant(txn, held, true)

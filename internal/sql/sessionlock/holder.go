@@ -65,8 +65,8 @@ type Holder struct {
 	cancelLeaseCtx context.CancelCauseFunc
 	// victims are the process IDs of the sessions that the current wait has aborted.
 	victims []int32
-	// fenceRows holds the fence row that each lock of UseTable had at its latest acquisition.
-	fenceRows map[Lock]string
+	// fencingTokenRows holds the fencing token row that each lock of UseTable had at its latest acquisition.
+	fencingTokenRows map[Lock]string
 	// retainedCount is the number of locks at the end of transactional that only an earlier attempt has requested.
 	retainedCount int
 
@@ -354,7 +354,7 @@ func (h *Holder) revokeGrants(locks []Lock) (done <-chan struct{}, leaseEnd time
 // txn is nil if the transaction has used no data.
 func (h *Holder) CheckBeforeCommit(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
 	if txn != nil {
-		if err := h.checkFences(ctx, txn, options); err != nil {
+		if err := h.checkFencingTokens(ctx, txn, options); err != nil {
 			return err
 		}
 	}

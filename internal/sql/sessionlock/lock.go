@@ -21,8 +21,8 @@ const (
 	IntegerSpace Space = iota + 1
 	PairSpace
 	TableSpace
-	// fenceSpace holds no locks, but the rows of fence.go.
-	fenceSpace
+	// fencingTokenSpace holds no locks, but the rows of fencing_token.go.
+	fencingTokenSpace
 )
 
 // Mode is one of PostgreSQL's table lock modes. Advisory locks use the first two.

@@ -29,21 +29,21 @@ import (
 // grant as fencing and waits until every cache has expired. From then on those users cannot commit.
 const (
 	tableCacheLifetime = time.Second
-	// fenceDelay allows for clocks that run at different rates.
-	fenceDelay = tableCacheLifetime * 5 / 4
+	// fencingDelay allows for clocks that run at different rates.
+	fencingDelay = tableCacheLifetime * 5 / 4
 )
 
 // tableGrants is an immutable copy of the grants of all table locks.
 type tableGrants struct {
 	byRelation map[int64]grantList
-	// fenceRows holds the encoded fence rows, which are never deleted.
-	fenceRows map[Lock]string
+	// fencingTokenRows holds the encoded fencing token rows, which are never deleted.
+	fencingTokenRows map[Lock]string
 	// generation and readTime are from before the read.
 	generation uint64
 	readTime   time.Time
 	timestamp  hlc.Timestamp
-	// fenceKeys caches getFenceKey.
-	fenceKeys sync.Map
+	// fencingTokenKeys caches getFencingTokenKey.
+	fencingTokenKeys sync.Map
 }
 
 func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOptions,
@@ -55,14 +55,14 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 	loaded := &tableGrants{generation: generation, readTime: time.Now()}
 	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		txn.BeginStatement(options)
-		loaded.byRelation, loaded.fenceRows = map[int64]grantList{}, map[Lock]string{}
-		end := kvkey.PrefixSpan(getKeyPrefix(fenceSpace)).End
+		loaded.byRelation, loaded.fencingTokenRows = map[int64]grantList{}, map[Lock]string{}
+		end := kvkey.PrefixSpan(getKeyPrefix(fencingTokenSpace)).End
 		scans := []kv.Scan{{Span: kvkey.Span{Start: getKeyPrefix(TableSpace), End: end}}}
 		readOptions := kv.ReadOptions{Columns: kvrow.AllColumns}
 		defer func() { loaded.timestamp = txn.ReadTimestamp() }()
 		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) error {
-			if lock, isFence := decodeFenceKey(pair.Key); isFence {
-				loaded.fenceRows[lock] = string(pair.Row)
+			if lock, isFencingToken := decodeFencingTokenKey(pair.Key); isFencingToken {
+				loaded.fencingTokenRows[lock] = string(pair.Row)
 				return nil
 			}
 			relation := decodeKey(pair.Key)
@@ -128,7 +128,7 @@ func (h *Holder) tryUseTable(ctx context.Context, lock Lock, options Options, ma
 	blockers := h.listBlockers(lock, grants.byRelation[lock.Key])
 	if len(blockers) == 0 {
 		h.addTransactionLock(lock)
-		h.recordFenceRow(lock, grants.fenceRows[lock])
+		h.recordFencingTokenRow(lock, grants.fencingTokenRows[lock])
 	}
 	return blockers, nil
 }
@@ -144,8 +144,8 @@ func newFencedError() error {
 		"could not serialize access due to a LOCK TABLE by a node that could not reach this one")
 }
 
-// checkFences fails a transaction that changes a table whose locker has not waited for it.
-func (h *Holder) checkFences(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
+// checkFencingTokens fails a transaction that changes a table whose locker has not waited for it.
+func (h *Holder) checkFencingTokens(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
 	for _, lock := range h.transactional {
 		if lock.Space != TableSpace || lock.Mode == AccessShare {
 			continue
@@ -155,7 +155,7 @@ func (h *Holder) checkFences(ctx context.Context, txn kv.Txn, options kv.Stateme
 			return err
 		}
 		// The fencing grant may be gone, and the snapshot of txn may have moved past the fence.
-		if !h.hasGrant(lock) && h.recordFenceRow(lock, grants.fenceRows[lock]) {
+		if !h.hasGrant(lock) && h.recordFencingTokenRow(lock, grants.fencingTokenRows[lock]) {
 			return newFencedError()
 		}
 		for _, g := range grants.byRelation[lock.Key] {
@@ -205,10 +205,10 @@ func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Optio
 	}
 	for _, used := range h.transactional {
 		if lock.conflictsWith(used) {
-			h.recordFenceRow(used, string(encodeFenceRow(h.getLease(lock))))
+			h.recordFencingTokenRow(used, string(encodeFencingTokenRow(h.getLease(lock))))
 		}
 	}
-	return ctxtime.Sleep(ctx, fenceDelay)
+	return ctxtime.Sleep(ctx, fencingDelay)
 }
 
 // userPoll is the progress of waitForTableUsers.

@@ -80,7 +80,7 @@ func Open(options Options, replay ReplayFunc) (*Log, error) {
 	if options.Scheduler != nil {
 		l.direct, _ = newDirectWriter(options.Scheduler) // A sandbox may forbid asynchronous I/O.
 	}
-	if err := l.recoverSegments(replay); err != nil {
+	if err := l.replaySegments(replay); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
@@ -92,11 +92,11 @@ func Read(options Options, replay ReplayFunc) (lastSequence uint64, err error) {
 		return 0, nil
 	}
 	l := &Log{options: options, nextSequence: 1, isReadOnly: true}
-	err = l.recoverSegments(replay)
+	err = l.replaySegments(replay)
 	return l.GetLastSequence(), err
 }
 
-func (l *Log) recoverSegments(replay ReplayFunc) error {
+func (l *Log) replaySegments(replay ReplayFunc) error {
 	if err := l.listFiles(); err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (l *Log) recoverSegments(replay ReplayFunc) error {
 	usedSizes := make([]int, len(l.segments))
 	for i, firstSequence := range l.segments {
 		var err error
-		if usedSizes[i], err = l.recoverSegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
+		if usedSizes[i], err = l.replaySegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
 			return err
 		}
 	}
@@ -125,8 +125,8 @@ func (l *Log) recoverSegments(replay ReplayFunc) error {
 	return l.startSegment()
 }
 
-// recoverSegment returns the size of the header and the valid frames.
-func (l *Log) recoverSegment(path string, replay ReplayFunc) (usedSize int, err error) {
+// replaySegment returns the size of the header and the valid frames.
+func (l *Log) replaySegment(path string, replay ReplayFunc) (usedSize int, err error) {
 	data, err := l.readSegment(path)
 	if err != nil {
 		return 0, err

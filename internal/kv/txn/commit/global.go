@@ -55,7 +55,7 @@ func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
 	refusal := m.findRefusal(event.Results)
 	if refusal.Status != protocol.OK {
 		m.effects.Notice = m.attempts.AbortForRetry()
-		m.recoverFromRefusal(refusal)
+		m.retryAfterRefusal(refusal)
 		return
 	}
 	m.decision.OldestPrepare = min(m.decision.OldestPrepare, now)
@@ -73,10 +73,10 @@ func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
 
 func (m *Machine) handleDecision(event *Event) {
 	if event.Results[0].Status == protocol.Unknown {
-		// The request may have arrived, so it is never sent again. A fence decides instead (S9).
+		// The request may have arrived, so it is never sent again. An abort record decides instead (S9).
 		m.interruption = event.Err
-		fence := &protocol.FenceRequest{Txn: m.attempts.txn, Through: m.decision.OldestPrepare}
-		m.sendMessage(Fencing, Message{fence, clusterid.GlobalGroup, clusterid.GlobalHome})
+		abortRecord := &protocol.AbortRecordRequest{Txn: m.attempts.txn, Through: m.decision.OldestPrepare}
+		m.sendMessage(LoggingAbort, Message{abortRecord, clusterid.GlobalGroup, clusterid.GlobalHome})
 		return
 	}
 	refusal := m.findRefusal(event.Results)
@@ -91,13 +91,13 @@ func (m *Machine) handleDecision(event *Event) {
 		m.effects.Notice = m.attempts.Abort()
 		m.effects.State, m.effects.Timestamp = ConflictWait, refusal.Timestamp
 	case refusal.Status == protocol.Expired, refusal.Status == protocol.NotExported:
-		m.retryFencedAttempt()
+		m.retryAbortedAttempt()
 	default:
-		m.recoverFromRefusal(refusal)
+		m.retryAfterRefusal(refusal)
 	}
 }
 
-func (m *Machine) handleFence(event *Event) {
+func (m *Machine) handleAbortRecord(event *Event) {
 	switch {
 	case event.Err != nil || event.Results[0].Status == protocol.TooOld:
 		m.leaveToGlobalLog(Unknown)
@@ -106,15 +106,15 @@ func (m *Machine) handleFence(event *Event) {
 	case m.interruption != nil:
 		m.abort(m.interruption)
 	default:
-		m.retryFencedAttempt()
+		m.retryAbortedAttempt()
 	}
 }
 
-// retryFencedAttempt aborts the attempts so far, since the fence refuses every commit that names one. After
+// retryAbortedAttempt aborts the attempts so far, since the abort record refuses every commit that names one. After
 // NotExported they would stay pending for as long as the frontier stalls.
-func (m *Machine) retryFencedAttempt() {
+func (m *Machine) retryAbortedAttempt() {
 	m.effects.Notice = m.attempts.AbortForRetry()
-	m.recoverFromRefusal(Refusal{Result{Status: protocol.Expired}, clusterid.GlobalGroup, clusterid.GlobalHome})
+	m.retryAfterRefusal(Refusal{Result{Status: protocol.Expired}, clusterid.GlobalGroup, clusterid.GlobalHome})
 }
 
 func (m *Machine) startCommitWait(timestamp hlc.Timestamp) {

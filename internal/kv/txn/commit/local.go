@@ -30,7 +30,7 @@ func (m *Machine) startLocalAttempt(now hlc.Timestamp) {
 func (m *Machine) handleValidation(result Result) {
 	if result.Timestamp <= m.attemptStart {
 		result.Status = cmp.Or(result.Status, protocol.NotReady)
-		m.recoverFromRefusal(Refusal{result, clusterid.GlobalGroup, clusterid.GlobalHome})
+		m.retryAfterRefusal(Refusal{result, clusterid.GlobalGroup, clusterid.GlobalHome})
 		return
 	}
 	m.validThrough = result.Timestamp
@@ -153,14 +153,14 @@ func (m *Machine) abandonLocalAttempt() {
 		prepare.Mode, prepare.Attempt = protocol.LockOnly, m.attempts.startAttempt()
 		m.sendMessage(Locking, Message{&prepare, refusal.Group, refusal.Home})
 	default:
-		m.recoverFromRefusal(refusal)
+		m.retryAfterRefusal(refusal)
 	}
 }
 
 func (m *Machine) handleLocks(event *Event) {
 	refusal := m.findRefusal(event.Results)
 	if refusal.Status != protocol.OK {
-		m.recoverFromRefusal(refusal)
+		m.retryAfterRefusal(refusal)
 		return
 	}
 	m.effects.State = Planning

@@ -4,7 +4,7 @@
 //	local:          Planning -> Validating -> Preparing ------------> Committed
 //	                                             `-> InDoubt -------> Committed or Unknown
 //	global:         Planning -> PreparingGlobal -> Deciding --------> CommitWait -> Committed
-//	                                                  `-> Fencing --> CommitWait or Unknown
+//	                                                  `-> LoggingAbort --> CommitWait or Unknown
 //
 // After a refusal the machine goes back to Planning through Locking, Rechecking or BackingOff, or ends in
 // Aborted. A local commit also passes AwaitingDependencies if it has assignments, or if a leader needs its outcome.
@@ -51,8 +51,8 @@ const (
 	PreparingGlobal
 	// Deciding sends one message until it may have arrived. It awaits a Result even with an Event.Err.
 	Deciding
-	// Fencing sends one message until a leader answers it. A client cannot cancel it.
-	Fencing
+	// LoggingAbort sends one message until a leader answers it. A client cannot cancel it.
+	LoggingAbort
 	// CommitWait waits until every clock has passed Effects.Timestamp (S10). A client cannot cancel it.
 	CommitWait
 	// ConflictWait does the same for the timestamp of a conflicting version, so that a retry sees that.
@@ -76,8 +76,8 @@ type Options struct {
 	// Region is that of the gateway.
 	Region clusterid.RegionID
 	// IsBulk is set if the writes are staged runs, which only the global log can commit (S15).
-	IsBulk   bool
-	Priority protocol.Priority
+	IsBulk      bool
+	LockOptions protocol.LockOptions
 }
 
 // Event is the result of the operation that a state awaits.
@@ -94,8 +94,8 @@ type Result struct {
 	Status       protocol.Status
 	Timestamp    hlc.Timestamp
 	NeedsOutcome bool
-	// Contested only reaches Effects.Refusal.
-	Contested *protocol.Read
+	// ConflictingRead only reaches Effects.Refusal.
+	ConflictingRead *protocol.Read
 }
 
 // Message is a request for the leader of a group.
@@ -168,8 +168,8 @@ func (m *Machine) Step(event *Event, now hlc.Timestamp) *Effects {
 		m.handleDependencyWait(event)
 	case Deciding:
 		m.handleDecision(event)
-	case Fencing:
-		m.handleFence(event)
+	case LoggingAbort:
+		m.handleAbortRecord(event)
 	case CommitWait:
 		m.handleCommitWait(event)
 	default:
@@ -241,7 +241,7 @@ func (m *Machine) sendMessage(state State, message Message) {
 func (m *Machine) addPrepare(participant *Participant, attempt protocol.AttemptNumber, mode protocol.PrepareMode) {
 	prepare := &participant.Prepare
 	prepare.Txn, prepare.Attempt, prepare.Mode = m.attempts.txn, attempt, mode
-	prepare.Priority = m.options.Priority
+	prepare.LockOptions = m.options.LockOptions
 	m.attempts.AddGroup(prepare.Group)
 	m.effects.Messages = append(m.effects.Messages, Message{prepare, prepare.Group, participant.Home})
 }
@@ -271,8 +271,8 @@ func getDecisiveness(status protocol.Status) int {
 	return 2
 }
 
-// recoverFromRefusal leads to the next attempt, or aborts.
-func (m *Machine) recoverFromRefusal(refusal Refusal) {
+// retryAfterRefusal leads to the next attempt, or aborts.
+func (m *Machine) retryAfterRefusal(refusal Refusal) {
 	m.effects.Refusal = refusal
 	switch {
 	case refusal.Status == protocol.TooOld && m.recheckCount < maxRechecks:
@@ -280,7 +280,7 @@ func (m *Machine) recoverFromRefusal(refusal Refusal) {
 		m.effects.State = Rechecking
 	case refusal.Status == protocol.Expired:
 		m.expiryCount++
-		m.options.Priority.FollowsHolds = m.expiryCount > maxPrecedingExpiries
+		m.options.LockOptions.FollowsHolds = m.expiryCount > maxPrecedingExpiries
 		m.effects.State = BackingOff
 	case refusal.Status.IsTransient():
 		m.effects.State = BackingOff

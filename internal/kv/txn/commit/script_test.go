@@ -31,7 +31,7 @@ func TestScripts(t *testing.T) {
 }
 
 var stateNames = strings.Fields(`Planning Validating Preparing InDoubt AwaitingDependencies DependencyWait
-	Locking PreparingGlobal Deciding Fencing CommitWait ConflictWait Rechecking BackingOff Committed Aborted Unknown`)
+	Locking PreparingGlobal Deciding LoggingAbort CommitWait ConflictWait Rechecking BackingOff Committed Aborted Unknown`)
 
 var modeNames = map[protocol.PrepareMode]string{
 	protocol.OnePhase: "one-phase", protocol.Parallel: "parallel",
@@ -150,7 +150,7 @@ func formatEffects(effects *Effects) string {
 	switch effects.State {
 	case Validating, DependencyWait, CommitWait, ConflictWait, Committed:
 		output += " at " + formatTime(effects.Timestamp)
-	case Preparing, AwaitingDependencies, Locking, PreparingGlobal, Deciding, Fencing:
+	case Preparing, AwaitingDependencies, Locking, PreparingGlobal, Deciding, LoggingAbort:
 		for _, message := range effects.Messages {
 			output += fmt.Sprintf("\n  to %d: %s", message.Group, formatRequest(message.Request))
 		}
@@ -196,8 +196,8 @@ func formatRequest(request protocol.Request) string {
 	case *protocol.DependencyRequest:
 		return fmt.Sprintf("commit attempt %d at %s, await dependencies, release locks: %v",
 			request.Attempt, formatTime(request.CommitTimestamp), request.ReleasesLocks)
-	case *protocol.FenceRequest:
-		return "fence through " + formatTime(request.Through)
+	case *protocol.AbortRecordRequest:
+		return "abort record through " + formatTime(request.Through)
 	}
 	return fmt.Sprintf("unexpected %T", request)
 }

@@ -10,15 +10,15 @@ import (
 const (
 	// EntryOverhead approximates the memory that an entry occupies besides its data.
 	EntryOverhead = 128
-	// closedSampleSpacing is the size of the entries between two closed timestamps that a Feed keeps.
+	// closedSampleSpacing is the size of the entries between two closed timestamps that an EntryCache keeps.
 	closedSampleSpacing = 256 << 10
 	// maxPendingClosedCount bounds a ClosedQueue.
 	maxPendingClosedCount = 1024
 )
 
-// Feed holds the committed entries in (base, GetLastIndex()]. Elements of entries are not modified
+// EntryCache holds the committed entries in (base, GetLastIndex()]. Elements of entries are not modified
 // until they are trimmed, so unapplied ones may be read without the mutex.
-type Feed struct {
+type EntryCache struct {
 	base       uint64
 	baseOffset int
 	entries    []Entry
@@ -29,20 +29,20 @@ type Feed struct {
 // Entry has nil Data if it is one of Raft's own.
 type Entry struct {
 	Data      []byte
-	endOffset int // cumulative size of the feed through this entry
+	endOffset int // cumulative size of the entry cache through this entry
 }
 
-// NewFeed returns an empty feed that continues after base.
-func NewFeed(base uint64) Feed { return Feed{base: base} }
+// NewEntryCache returns an empty entry cache that continues after base.
+func NewEntryCache(base uint64) EntryCache { return EntryCache{base: base} }
 
 // GetBase returns the index before the first entry.
-func (f *Feed) GetBase() uint64 { return f.base }
+func (f *EntryCache) GetBase() uint64 { return f.base }
 
-// GetLastIndex returns the base if the feed is empty.
-func (f *Feed) GetLastIndex() uint64 { return f.base + uint64(len(f.entries)) }
+// GetLastIndex returns the base if the entry cache is empty.
+func (f *EntryCache) GetLastIndex() uint64 { return f.base + uint64(len(f.entries)) }
 
-// GetOffset returns the cumulative size through index, which is clamped to the feed's bounds.
-func (f *Feed) GetOffset(index uint64) int {
+// GetOffset returns the cumulative size through index, which is clamped to the entry cache's bounds.
+func (f *EntryCache) GetOffset(index uint64) int {
 	index = min(index, f.GetLastIndex())
 	if index <= f.base {
 		return f.baseOffset
@@ -50,26 +50,26 @@ func (f *Feed) GetOffset(index uint64) int {
 	return f.entries[index-f.base-1].endOffset
 }
 
-func (f *Feed) getEndOffset() int { return f.GetOffset(f.GetLastIndex()) }
+func (f *EntryCache) getEndOffset() int { return f.GetOffset(f.GetLastIndex()) }
 
 // GetSizeAfter includes EntryOverhead.
-func (f *Feed) GetSizeAfter(index uint64) int { return f.getEndOffset() - f.GetOffset(index) }
+func (f *EntryCache) GetSizeAfter(index uint64) int { return f.getEndOffset() - f.GetOffset(index) }
 
 // getDataSizeAfter excludes EntryOverhead. It requires base <= index <= GetLastIndex().
-func (f *Feed) getDataSizeAfter(index uint64) int {
+func (f *EntryCache) getDataSizeAfter(index uint64) int {
 	return f.GetSizeAfter(index) - EntryOverhead*int(f.GetLastIndex()-index)
 }
 
 // GetBatchAfter returns the entries after index, through the first that reaches size. It
 // requires base <= index <= GetLastIndex().
-func (f *Feed) GetBatchAfter(index uint64, size int) []Entry {
+func (f *EntryCache) GetBatchAfter(index uint64, size int) []Entry {
 	entries, limit := f.entries[index-f.base:], f.GetOffset(index)+size
 	count := sort.Search(len(entries), func(i int) bool { return entries[i].endOffset >= limit })
 	return entries[:min(count+1, len(entries))]
 }
 
 // ListDataAfter returns the data of the entries of GetBatchAfter.
-func (f *Feed) ListDataAfter(index uint64, size int) [][]byte {
+func (f *EntryCache) ListDataAfter(index uint64, size int) [][]byte {
 	entries := f.GetBatchAfter(index, size)
 	data := make([][]byte, len(entries))
 	for i, entry := range entries {
@@ -79,12 +79,12 @@ func (f *Feed) ListDataAfter(index uint64, size int) [][]byte {
 }
 
 // Append adds the next entry, and retains data.
-func (f *Feed) Append(data []byte) {
+func (f *EntryCache) Append(data []byte) {
 	f.entries = append(f.entries, Entry{data, f.GetOffset(f.GetLastIndex()) + len(data) + EntryOverhead})
 }
 
 // SkipEmptyEntries returns the highest index that only entries without data separate from index.
-func (f *Feed) SkipEmptyEntries(index uint64) uint64 {
+func (f *EntryCache) SkipEmptyEntries(index uint64) uint64 {
 	for index >= f.base && index < f.GetLastIndex() && f.entries[index-f.base].Data == nil {
 		index++
 	}
@@ -92,7 +92,7 @@ func (f *Feed) SkipEmptyEntries(index uint64) uint64 {
 }
 
 // Trim drops entries at or below index, except for the newest retainedSize bytes of them.
-func (f *Feed) Trim(index uint64, retainedSize int) {
+func (f *EntryCache) Trim(index uint64, retainedSize int) {
 	limit := f.GetOffset(index) - retainedSize
 	count := sort.Search(len(f.entries), func(i int) bool { return f.GetOffset(f.base+uint64(i)) >= limit })
 	f.baseOffset = f.GetOffset(f.base + uint64(count))
@@ -101,16 +101,16 @@ func (f *Feed) Trim(index uint64, retainedSize int) {
 	f.closedSamples.PopThrough(f.base)
 }
 
-// SampleClosed keeps some of the closed timestamps whose indexes the feed has. Without them, a replica could flush
+// SampleClosed keeps some of the closed timestamps whose indexes the entry cache has. Without them, a replica could flush
 // nothing until it had applied its whole backlog.
-func (f *Feed) SampleClosed(closed ClosedTimestamp) {
+func (f *EntryCache) SampleClosed(closed ClosedTimestamp) {
 	if f.GetOffset(closed.Index)-f.GetOffset(f.FindClosed(closed.Index).Index) >= closedSampleSpacing {
 		f.closedSamples.Push(closed)
 	}
 }
 
 // FindClosed returns the last sample at or below index, or zero.
-func (f *Feed) FindClosed(index uint64) ClosedTimestamp {
+func (f *EntryCache) FindClosed(index uint64) ClosedTimestamp {
 	count := sort.Search(len(f.closedSamples), func(i int) bool { return f.closedSamples[i].Index > index })
 	if count == 0 {
 		return ClosedTimestamp{}

@@ -12,7 +12,7 @@ func TestS20SurvivingGroupWithoutAReachableLeaderIsDescribedByItsCopies(t *testi
 	const group = clusterid.GlobalGroup + 1
 	var follower, leader replicaState
 	follower.LoggedThrough, leader.LoggedThrough, leader.IsLeader = 10, 10, true
-	var nodes survey
+	var nodes nodeStates
 	for index, replica := range []replicaState{{}, follower, follower, leader} {
 		nodes = append(nodes, &nodeState{ID: clusterid.NodeID(index + 1), Replicas: map[clusterid.GroupID]replicaState{group: replica}})
 	}

@@ -13,9 +13,9 @@ import (
 	"regionsql/internal/transport"
 )
 
-// recoverTransactions finishes the prepare attempts and releases the locks that gateways have left behind.
-func (r *Replica) recoverTransactions() {
-	idle := r.startRecovery()
+// resolveTransactions finishes the prepare attempts and releases the locks that gateways have left behind.
+func (r *Replica) resolveTransactions() {
+	idle := r.startResolution()
 	for gateway, transactions := range idle {
 		evictEnded := func(reply []byte, err error) {
 			// Evicting a running transaction is safe, so an unreachable gateway counts as failed.
@@ -34,8 +34,8 @@ func (r *Replica) recoverTransactions() {
 	}
 }
 
-// startRecovery starts the outcome queries that are due, and returns the idle transactions by gateway.
-func (r *Replica) startRecovery() map[clusterid.NodeID]protocol.TxnList {
+// startResolution starts the outcome queries that are due, and returns the idle transactions by gateway.
+func (r *Replica) startResolution() map[clusterid.NodeID]protocol.TxnList {
 	now := r.beginStep()
 	defer r.finishStep()
 	if r.state.Leader == nil {
@@ -82,8 +82,8 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 	h := r.host
 	ctx, cancel := context.WithTimeout(h.ctx, protocol.OutcomeQueryTimeout)
 	defer cancel()
-	if query.Fence != nil {
-		response, err := h.Router.CallLeader(ctx, query.Fence)
+	if query.AbortRecord != nil {
+		response, err := h.Router.CallLeader(ctx, query.AbortRecord)
 		if err != nil || response.Status == protocol.TooOld && r.mayHaveRetired() {
 			return 0, false
 		}

@@ -66,14 +66,14 @@ func (s *Service) describeNode() nodeState {
 	return state
 }
 
-// survey holds the states of the nodes that take part in a recovery, ordered by identifier.
-type survey []*nodeState
+// nodeStates holds the states of the nodes that take part in a recovery, ordered by identifier.
+type nodeStates []*nodeState
 
-// surveyNodes returns the states of those of nodes that answer.
-func (s *Service) surveyNodes(ctx context.Context, nodes []*topology.Node) survey {
+// collectNodeStates returns the states of those of nodes that answer.
+func (s *Service) collectNodeStates(ctx context.Context, nodes []*topology.Node) nodeStates {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	states := make(survey, len(nodes))
+	states := make(nodeStates, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
@@ -87,10 +87,10 @@ func (s *Service) surveyNodes(ctx context.Context, nodes []*topology.Node) surve
 	return slices.DeleteFunc(states, func(state *nodeState) bool { return state == nil })
 }
 
-// surveyUntilLed repeats surveyNodes until each of groups has a leader, or electionTimeout has passed. It returns
+// collectStatesUntilLed repeats collectNodeStates until each of groups has a leader, or electionTimeout has passed. It returns
 // the last survey, and the groups that had a leader in none. It fails if there are such groups and a node has
 // stopped answering meanwhile: that node has survived, and may have their best copies.
-func (s *Service) surveyUntilLed(ctx context.Context, groups []clusterid.GroupID) (survey, []clusterid.GroupID, error) {
+func (s *Service) collectStatesUntilLed(ctx context.Context, groups []clusterid.GroupID) (nodeStates, []clusterid.GroupID, error) {
 	// No leader of before this call can have closed this timestamp.
 	future := s.Host.Clock.Latest().Add(electionTimeout / 2)
 	var answeredNodes []clusterid.NodeID
@@ -99,7 +99,7 @@ func (s *Service) surveyUntilLed(ctx context.Context, groups []clusterid.GroupID
 			return nil, nil, err
 		}
 		isLast := !time.Now().Before(deadline)
-		nodes := s.surveyNodes(ctx, s.Registry.Get().ListNodes()).selectNewestLineage()
+		nodes := s.collectNodeStates(ctx, s.Registry.Get().ListNodes()).selectNewestClusterEpoch()
 		groups = slices.DeleteFunc(groups, func(group clusterid.GroupID) bool { return nodes.hasLeader(group, future) })
 		answeredNodes = append(answeredNodes, nodes.listIDs()...)
 		for _, node := range s.listAbsent(nodes) {
@@ -114,7 +114,7 @@ func (s *Service) surveyUntilLed(ctx context.Context, groups []clusterid.GroupID
 }
 
 // callNodes performs the step of outgoing on all of nodes.
-func (s *Service) callNodes(ctx context.Context, nodes survey, outgoing request) error {
+func (s *Service) callNodes(ctx context.Context, nodes nodeStates, outgoing request) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		calls.Go(func() error {
@@ -126,7 +126,7 @@ func (s *Service) callNodes(ctx context.Context, nodes survey, outgoing request)
 }
 
 // refreshUntil updates the state of each of nodes until isReady accepts it.
-func (s *Service) refreshUntil(ctx context.Context, nodes survey, isReady func(*nodeState) bool) error {
+func (s *Service) refreshUntil(ctx context.Context, nodes nodeStates, isReady func(*nodeState) bool) error {
 	deadline := time.Now().Add(stepTimeout)
 	refreshNode := func(node *nodeState) error {
 		for time.Now().Before(deadline) {
@@ -154,7 +154,7 @@ func (s *Service) refreshUntil(ctx context.Context, nodes survey, isReady func(*
 }
 
 // completeLogs waits until the replicas and witnesses of groups have stopped, and have applied all that they can.
-func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []clusterid.GroupID) error {
+func (s *Service) completeLogs(ctx context.Context, nodes nodeStates, groups []clusterid.GroupID) error {
 	hasStopped := func(node *nodeState) bool {
 		return !slices.ContainsFunc(groups, func(group clusterid.GroupID) bool {
 			replica, exists := node.Replicas[group]
@@ -174,12 +174,12 @@ func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []clust
 	return s.refreshUntil(ctx, nodes, hasStopped)
 }
 
-func (nodes survey) selectNodes(isSelected func(*nodeState) bool) survey {
+func (nodes nodeStates) selectNodes(isSelected func(*nodeState) bool) nodeStates {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return !isSelected(node) })
 }
 
 // findNode returns nil if id is not among nodes.
-func (nodes survey) findNode(id clusterid.NodeID) *nodeState {
+func (nodes nodeStates) findNode(id clusterid.NodeID) *nodeState {
 	if index := slices.Index(nodes.listIDs(), id); index >= 0 {
 		return nodes[index]
 	}
@@ -187,7 +187,7 @@ func (nodes survey) findNode(id clusterid.NodeID) *nodeState {
 }
 
 // selectLatestVoters returns the nodes whose Raft log is a prefix of the log of the last known leader of group.
-func (nodes survey) selectLatestVoters(group clusterid.GroupID) survey {
+func (nodes nodeStates) selectLatestVoters(group clusterid.GroupID) nodeStates {
 	lastTerm := uint64(1)
 	for _, node := range nodes {
 		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm, node.Logs[group].LeaderTerm)
@@ -195,18 +195,18 @@ func (nodes survey) selectLatestVoters(group clusterid.GroupID) survey {
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].LastTerm == lastTerm })
 }
 
-func (nodes survey) selectCopies(group clusterid.GroupID) survey {
+func (nodes nodeStates) selectCopies(group clusterid.GroupID) nodeStates {
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].hasRows() })
 }
 
 // hasLeader also notices a leader that only other nodes reach, once it has closed the timestamp future.
-func (nodes survey) hasLeader(group clusterid.GroupID, future hlc.Timestamp) bool {
+func (nodes nodeStates) hasLeader(group clusterid.GroupID, future hlc.Timestamp) bool {
 	return slices.ContainsFunc(nodes, func(node *nodeState) bool {
 		return node.Replicas[group].IsLeader || node.Replicas[group].Closed >= future
 	})
 }
 
-func (nodes survey) listIDs() (ids []clusterid.NodeID) {
+func (nodes nodeStates) listIDs() (ids []clusterid.NodeID) {
 	for _, node := range nodes {
 		ids = append(ids, node.ID)
 	}
@@ -214,7 +214,7 @@ func (nodes survey) listIDs() (ids []clusterid.NodeID) {
 }
 
 // listAbsent returns the members of the cluster that are not among nodes.
-func (s *Service) listAbsent(nodes survey) (absent []clusterid.NodeID) {
+func (s *Service) listAbsent(nodes nodeStates) (absent []clusterid.NodeID) {
 	present := nodes.listIDs()
 	for _, node := range s.Registry.Get().ListNodes() {
 		if !slices.Contains(present, node.ID) {
@@ -231,7 +231,7 @@ func (s *Service) ListLedRegions(ctx context.Context) ([]clusterid.RegionID, err
 	for _, group := range view.ListGroups() {
 		groups = append(groups, group.ID)
 	}
-	_, lost, err := s.surveyUntilLed(ctx, groups)
+	_, lost, err := s.collectStatesUntilLed(ctx, groups)
 	return slices.DeleteFunc(view.ListRegions(), func(region clusterid.RegionID) bool {
 		return slices.ContainsFunc(lost, func(group clusterid.GroupID) bool {
 			return view.Groups[group].Partition.Home == region

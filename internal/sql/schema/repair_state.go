@@ -8,8 +8,8 @@ import (
 	"regionsql/internal/kvkey"
 )
 
-// Damage says where a recovery may have left a table's rows and indexes in disagreement (S20).
-type Damage struct {
+// RepairState says where a recovery may have left a table's rows and indexes in disagreement (S20).
+type RepairState struct {
 	// UnrepairedHomes await the recovery's repair. No statement uses their secondary indexes, and their rows may have
 	// values from NextColumnID up.
 	UnrepairedHomes []clusterid.RegionID `json:",omitempty"`
@@ -34,27 +34,27 @@ func SetMembership(homes []clusterid.RegionID, home clusterid.RegionID, isMember
 
 // IsIncomplete reports whether index, of t, has IncompleteHomes or is outdated.
 func (t *Table) IsIncomplete(index *Index) bool {
-	return len(t.Damage.IncompleteHomes[index.StorageID]) > 0 || index.IsOutdated()
+	return len(t.RepairState.IncompleteHomes[index.StorageID]) > 0 || index.IsOutdated()
 }
 
 // AddIncompleteHomes does nothing if homes is empty.
-func (d *Damage) AddIncompleteHomes(storageID uint32, homes []clusterid.RegionID) {
+func (s *RepairState) AddIncompleteHomes(storageID uint32, homes []clusterid.RegionID) {
 	if len(homes) == 0 {
 		return
 	}
-	if d.IncompleteHomes == nil {
-		d.IncompleteHomes = map[uint32][]clusterid.RegionID{}
+	if s.IncompleteHomes == nil {
+		s.IncompleteHomes = map[uint32][]clusterid.RegionID{}
 	}
-	d.IncompleteHomes[storageID] = homes
+	s.IncompleteHomes[storageID] = homes
 }
 
 // HasUnrepairedTables reports whether CheckKey can fail.
 func (c *Catalog) HasUnrepairedTables() bool { return len(c.unrepairedTables) > 0 }
 
-// CheckKey refuses the keys of secondary indexes in Damage.UnrepairedHomes. It implements exec.KeyChecker.
+// CheckKey refuses the keys of secondary indexes in RepairState.UnrepairedHomes. It implements exec.KeyChecker.
 func (c *Catalog) CheckKey(key []byte, _ bool) error {
 	table := c.unrepairedTables[getStorageID(key)]
-	if table == nil || !slices.Contains(table.Damage.UnrepairedHomes, kvkey.GetPartition(key).Home) {
+	if table == nil || !slices.Contains(table.RepairState.UnrepairedHomes, kvkey.GetPartition(key).Home) {
 		return nil
 	}
 	return table.NewUnrepairedError()

@@ -14,34 +14,34 @@ import (
 	"regionsql/internal/storage/wal"
 )
 
-// recovery accumulates the records of the write-ahead log. After a truncation, a group's entries can
+// logReplay accumulates the records of the write-ahead log. After a truncation, a group's entries can
 // precede its first base record.
-type recovery struct {
+type logReplay struct {
 	disk          diskRecord
 	ceiling       hlc.Timestamp
 	starts        []processStart
 	recentStarts  []processStart
 	joinedGroups  map[clusterid.GroupID]bool
-	groups        map[clusterid.GroupID]*recoveredGroup
+	groups        map[clusterid.GroupID]*replayedGroup
 	observations  map[clusterid.NodeID]*progressRecord
 	confirmations map[clusterid.NodeID][]diskProgress
 }
 
-type recoveredGroup struct {
+type replayedGroup struct {
 	state   baseRecord
 	entries []raftpb.Entry // consecutive
 }
 
-func newRecovery() *recovery {
-	return &recovery{
-		joinedGroups: map[clusterid.GroupID]bool{}, groups: map[clusterid.GroupID]*recoveredGroup{},
+func newLogReplay() *logReplay {
+	return &logReplay{
+		joinedGroups: map[clusterid.GroupID]bool{}, groups: map[clusterid.GroupID]*replayedGroup{},
 		observations: map[clusterid.NodeID]*progressRecord{}, confirmations: map[clusterid.NodeID][]diskProgress{},
 	}
 }
 
-// recoverLog opens the write-ahead log. A corrupt log is set aside, and the node continues as one
+// replayLog opens the write-ahead log. A corrupt log is set aside, and the node continues as one
 // with an empty log (S12).
-func (m *Manager) recoverLog() error {
+func (m *Manager) replayLog() error {
 	err := m.openLog()
 	if !errors.Is(err, wal.ErrCorrupt) {
 		return err
@@ -64,7 +64,7 @@ func (m *Manager) setAside(directory, message string, cause error) error {
 }
 
 func (m *Manager) openLog() error {
-	r := newRecovery()
+	r := newLogReplay()
 	log, err := wal.Open(wal.Options{
 		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.Directory,
 		SegmentSize: m.config.SegmentSize,
@@ -72,13 +72,13 @@ func (m *Manager) openLog() error {
 	if err != nil {
 		return err
 	}
-	if err := m.adoptRecovery(r, log); err != nil {
+	if err := m.adoptLogReplay(r, log); err != nil {
 		return errors.Join(err, log.Close())
 	}
 	return nil
 }
 
-func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
+func (m *Manager) adoptLogReplay(r *logReplay, log *wal.Log) (err error) {
 	if r.disk.node != 0 && r.disk.node != m.config.Node {
 		return fmt.Errorf("the log belongs to node %d, not to node %d", r.disk.node, m.config.Node)
 	}
@@ -89,16 +89,16 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		disk: r.disk.disk, process: drawIdentity(),
 		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups, recentStarts: r.recentStarts,
 	}
-	if r.disk.provenProcess == 0 {
-		m.unprovenStarts = r.starts
+	if r.disk.verifiedProcess == 0 {
+		m.unverifiedStarts = r.starts
 	}
-	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
+	m.replayedEnd = StopRecord{r.disk.verifiedProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
-	isCurrent := markedEnd.isReachedBy(m.recoveredEnd)
+	isCurrent := markedEnd.isReachedBy(m.replayedEnd)
 	if m.disk == 0 {
 		m.drawDiskIdentity()
 	} else if isCurrent {
-		m.provenProcess = uint64(m.process)
+		m.verifiedProcess = uint64(m.process)
 	}
 	m.awaitsStartRecord = m.config.UsesStopRecords
 	if m.config.UsesStopRecords && (mayHaveStopRecord || !isCurrent) {
@@ -131,7 +131,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 
 // ReadLastGlobalTerm returns the term of the last global entry of the log in directory, or zero if it is unreadable.
 func ReadLastGlobalTerm(fileSystem vfs.FS, directory string) uint64 {
-	r := newRecovery()
+	r := newLogReplay()
 	if _, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame); err != nil {
 		return 0
 	}
@@ -141,7 +141,7 @@ func ReadLastGlobalTerm(fileSystem vfs.FS, directory string) uint64 {
 	return 0
 }
 
-func (r *recovery) raiseCeilingToGlobalLog() {
+func (r *logReplay) raiseCeilingToGlobalLog() {
 	if global := r.groups[clusterid.GlobalGroup]; global != nil {
 		for _, entry := range global.entries {
 			if entry.Type == raftpb.EntryNormal {
@@ -151,7 +151,7 @@ func (r *recovery) raiseCeilingToGlobalLog() {
 	}
 }
 
-func (r *recovery) replayFrame(_ wal.Position, frame []byte) (err error) {
+func (r *logReplay) replayFrame(_ wal.Position, frame []byte) (err error) {
 	for len(frame) > 0 {
 		kind := frame[0]
 		if int(kind) >= len(recordConstructors) {
@@ -166,7 +166,7 @@ func (r *recovery) replayFrame(_ wal.Position, frame []byte) (err error) {
 	return nil
 }
 
-func (r *recovery) replayRecord(decoded record) {
+func (r *logReplay) replayRecord(decoded record) {
 	switch decoded := decoded.(type) {
 	case *entriesRecord:
 		g := r.getGroup(decoded.group)
@@ -192,19 +192,19 @@ func (r *recovery) replayRecord(decoded record) {
 		r.confirmations[decoded.node] = decoded.confirmations
 	case *ceilingRecord:
 		r.ceiling = decoded.ceiling
-	case *ancestryRecord:
-		r.replayAncestry(decoded.starts)
+	case *incarnationHistoryRecord:
+		r.replayIncarnationHistory(decoded.starts)
 	}
 }
 
-func (r *recovery) getGroup(id clusterid.GroupID) *recoveredGroup {
+func (r *logReplay) getGroup(id clusterid.GroupID) *replayedGroup {
 	if r.groups[id] == nil {
-		r.groups[id] = new(recoveredGroup)
+		r.groups[id] = new(replayedGroup)
 	}
 	return r.groups[id]
 }
 
-func (g *recoveredGroup) appendEntries(entries []raftpb.Entry) {
+func (g *replayedGroup) appendEntries(entries []raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
@@ -215,7 +215,7 @@ func (g *recoveredGroup) appendEntries(entries []raftpb.Entry) {
 	g.entries = append(g.entries[:keptCount], entries...)
 }
 
-func (r *recovery) buildLogs() (map[clusterid.GroupID]*raftLog, error) {
+func (r *logReplay) buildLogs() (map[clusterid.GroupID]*raftLog, error) {
 	logs := map[clusterid.GroupID]*raftLog{}
 	for id, g := range r.groups {
 		base := g.state.base.Index

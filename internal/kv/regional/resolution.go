@@ -10,8 +10,8 @@ import (
 // OutcomeQuery asks the host to find the outcome of an attempt whose gateway has not reported it, and
 // then to call FinishQuery.
 type OutcomeQuery struct {
-	// Fence is set for a global attempt. If the commit came first, its record arrives through the global log.
-	Fence *protocol.FenceRequest
+	// AbortRecord is set for a global attempt. If the commit came first, its record arrives through the global log.
+	AbortRecord *protocol.AbortRecordRequest
 	// Otherwise Request goes to each of Groups.
 	Request protocol.QueryRequest
 	Groups  []clusterid.GroupID
@@ -66,7 +66,7 @@ func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []Outc
 // completeQuery returns query with the requests that find the outcome of a.
 func (a *attempt) completeQuery(query OutcomeQuery) OutcomeQuery {
 	if a.Mode == protocol.Global {
-		query.Fence = &protocol.FenceRequest{Txn: a.Txn, Through: a.timestamp}
+		query.AbortRecord = &protocol.AbortRecordRequest{Txn: a.Txn, Through: a.timestamp}
 		return query
 	}
 	query.Groups = a.Participants

@@ -13,19 +13,19 @@ import (
 	"regionsql/internal/hlc"
 )
 
-const lineageCheckInterval = time.Second
+const clusterEpochCheckInterval = time.Second
 
-// WatchLineage returns an error once this node reaches one whose completed recovery of the global group has excluded
+// WatchClusterEpoch returns an error once this node reaches one whose completed recovery of the global group has excluded
 // it (S21), and nil when ctx ends. Such nodes refuse its connections, so it asks the unreachable ones. At its start it
 // also asks the global voters, before the old ones among them can elect a leader.
-func (s *Service) WatchLineage(ctx context.Context) error {
+func (s *Service) WatchClusterEpoch(ctx context.Context) error {
 	checks, ctx := errgroup.WithContext(ctx)
 	var runningChecks sync.Map
 	startCheck := func(node clusterid.NodeID) {
 		if _, isRunning := runningChecks.LoadOrStore(node, true); !isRunning && node != s.Host.Node {
 			checks.Go(func() error {
 				defer runningChecks.Delete(node)
-				return s.checkLineage(ctx, node)
+				return s.checkClusterEpoch(ctx, node)
 			})
 		}
 	}
@@ -38,21 +38,21 @@ func (s *Service) WatchLineage(ctx context.Context) error {
 				startCheck(peer.Node)
 			}
 		}
-		if ctxtime.Sleep(ctx, lineageCheckInterval) != nil {
+		if ctxtime.Sleep(ctx, clusterEpochCheckInterval) != nil {
 			return checks.Wait()
 		}
 	}
 }
 
-func (s *Service) checkLineage(ctx context.Context, node clusterid.NodeID) error {
+func (s *Service) checkClusterEpoch(ctx context.Context, node clusterid.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	result, err := s.callNode(ctx, &nodeState{ID: node}, request{Step: stepDescribeFence})
 	if err != nil {
 		return nil // The next check asks again.
 	}
-	if fence := result.Node.Global.Fence; min(fence.Time, fence.Lineage) > s.Registry.Get().GetGlobalFence().Time {
-		return NewExclusionError(s.Host.Node, fence.Lineage)
+	if fence := result.Node.Global.Fence; min(fence.Time, fence.ClusterEpoch) > s.Registry.Get().GetGlobalFence().Time {
+		return NewExclusionError(s.Host.Node, fence.ClusterEpoch)
 	}
 	return nil
 }
