@@ -9,4 +9,4 @@ another table, and the block's `COMMIT` fails. The cases in [schema changes](../
 
 **Fix.** A type or function that is found records nothing, as a cast to that type does. A change of any enum already conflicts with all transactions of its database.
 
-**Test.** The cases "type by name" and "renamed type" in `internal/server/schema_conflict_test.go`.
+**Test.** The cases "type by name" and "renamed type" in `test/integration/schema_conflict_test.go`.

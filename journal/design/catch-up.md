@@ -18,7 +18,7 @@ every 50 ms in each region. Single runs.
 Each replica of the returning region was sent up to 8 MiB at once, and each Raft follower up to 16 MiB. A source whose data is still in a queue
 looks stalled, so the replica then asked two or three more.
 
-`go test ./internal/server -v -run CatchUpAfterACut` shows this in virtual time, with 10 Mbit/s for each node and a cut of a minute.
+`go test ./test/integration -v -run CatchUpAfterACut` shows this in virtual time, with 10 Mbit/s for each node and a cut of a minute.
 
 ## Options
 

@@ -58,7 +58,7 @@ could commit anyway. A draining node releases its lease to all voters, since the
 
 ## The collapse at 300 nodes
 
-`go test ./internal/server -v -run Starved -nodes-per-region N -packet-cost D` gives each voter a fixed capacity for received packets,
+`go test ./test/integration -v -run Starved -nodes-per-region N -packet-cost D` gives each voter a fixed capacity for received packets,
 as the separate machines' single-threaded tunnels did, and restarts three voters under about ten price changes a second.
 
 Limiting the subscriptions to the leader, the earlier mitigation, was not enough. Every node acknowledged every announcement to the leader, on

@@ -20,7 +20,7 @@ regions. Filling up to seven blindly would give two regions of three nodes 3 and
 
 The leader of 50 nodes received 1,046 packets a second with five voters ([global-failover.md](global-failover.md)). With nine it was
 saturated at 1,662. Acknowledgements no longer travel on two connections where a region has two voters, which leaves 1,290 to 1,380,
-probes and keepalives included (`go test ./internal/server -v -run Starved`).
+probes and keepalives included (`go test ./test/integration -v -run Starved`).
 
 A dead global leader is now succeeded in its own region, so reads that need the log stall for 0.4 to 0.5 s instead of 0.75 to 0.91 s
 (virtual time). A cut of the primary region stalls them for 1.04 s, since its second voter has the first turn to campaign.

@@ -15,7 +15,7 @@ Separately, one connection that dropped its packets kept a gateway from a leader
 | Tunnel whole connections through a third node | Keeps order and TLS from end to end. But each connection needs 0.5 to 0.8 s of handshakes (computed), twice in a row, after 1.2 s of detection. Not built. |
 | **Relay frames over the third node's existing connections** | Chosen. The search starts halfway through the timeout, so the peer never counts as unreachable. |
 
-Slowest statement after the fault, in virtual time (`go test ./internal/server -v -run OneLinkIsDown`): local 3 ms, cross-region
+Slowest statement after the fault, in virtual time (`go test ./test/integration -v -run OneLinkIsDown`): local 3 ms, cross-region
 1.9 to 2.5 s, price change 1.8 to 2.1 s. Nothing is sent for relays while all links work.
 
 The progress check of the simulation then found four gaps:

@@ -26,5 +26,5 @@ Cancelling waiters at the leader was the alternative, but the leader does not kn
 
 ## Result
 
-`go test ./internal/server -run UnavailableTimeout`, in virtual time, requires `58R01` within 0.3 s of the timeout, also after
+`go test ./test/integration -run UnavailableTimeout`, in virtual time, requires `58R01` within 0.3 s of the timeout, also after
 12 dependent remote reads. Four constants and four retry loops are gone.

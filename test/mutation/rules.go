@@ -2,6 +2,9 @@ package main
 
 import "slices"
 
+// integrationPackage is the testPackage of the cluster tests.
+const integrationPackage = "../test/integration"
+
 // mutations lists every mutation, grouped by the layer whose code it changes.
 var mutations = slices.Concat(
 	queryMutations,

@@ -12,7 +12,7 @@ var globalMutations = []mutation{
 		" || l.sharedWait.index != index", ""},
 	{"kv/global", "TestS13AcknowledgementCoversOnlyItsEntries", "kv/global/announcement.go",
 		"received.index < w.index", "false"},
-	{"server", "TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds", "kv/global/read_lease.go",
+	{integrationPackage, "TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds", "kv/global/read_lease.go",
 		"protocol.MaxAcknowledgementAge", "protocol.RecordRetention"},
 	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/commit.go", "l.grouping.lastChange = closed", ""},
 	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/write_grouping.go",
@@ -23,6 +23,6 @@ var globalMutations = []mutation{
 		"m.leadership.grouping.maybeRecordReads(request, now.Timestamp)", ""},
 	{"kv/global", "TestCheckpointHasNoPartOfAnEntry", "kv/global/checkpoint.go", "m.isEntryPaused", "false"},
 	{"kv/txn", "TestS15CommitStopsStagingAfterALeaderChange", "kv/txn/bulk.go", "started.run.StagedAt != 0", "false"},
-	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
+	{integrationPackage, "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
 		"m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)", ""},
 }

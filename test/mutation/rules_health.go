@@ -4,8 +4,8 @@ var healthMutations = []mutation{
 	{"health", "TestDrainThatWouldLoseAQuorumNeedsForce", "health/stop.go", "voter == node || ", ""},
 	{"health", "TestBriefOutageOfAGroupLeavesItsRegionReady", "health/groups.go", ">= minFaultDuration", ">= 0"},
 	{"health", "TestNodeThatCannotReachItsLeadersIsNotReady", "health/groups.go", "!m.reachesQuorum(group)", "false"},
-	{"server", "TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups", "kv/txn/disk_space.go",
+	{integrationPackage, "TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups", "kv/txn/disk_space.go",
 		" && len(write.Value) > 0", ""},
-	{"server", "TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups", "kv/txn/bulk.go",
+	{integrationPackage, "TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups", "kv/txn/bulk.go",
 		"t.gateway.checkGrowth(&written.Write)", "error(nil)"},
 }

@@ -11,7 +11,7 @@ var placementMutations = []mutation{
 		"return frontier, true", "return max(frontier, hlc.MaxTimestamp), true"},
 	{"placement", "TestX3StandbyPausesAtItsMemoryBoundAndResumes", "kv/host/standby.go",
 		"isHeld && lacksMemory", "isHeld && lacksMemory && false"},
-	{"server", "TestX3StandbyOnANearlyFullDiskPausesUntilItCanMove", "kv/host/standby.go",
+	{integrationPackage, "TestX3StandbyOnANearlyFullDiskPausesUntilItCanMove", "kv/host/standby.go",
 		"isStandby && lacksSpace", "isStandby && lacksSpace && false"},
 	{"placement", "TestX3FencedStandbyStoresNothing", "kv/host/standby.go", "view.IsFenced(id):", "false:"},
 	{"placement", "TestX3GapInAllWitnessesSeedsANewStandby", "kv/host/standby.go",

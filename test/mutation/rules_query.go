@@ -2,7 +2,7 @@ package main
 
 // queryMutations remove the rules that keep a result independent of the plan.
 var queryMutations = []mutation{
-	{"server", "TestLockingCursorConflictsOnlyWithChangesOfWhatItUses", "sql/result.go", "if isCatalogOutdated &&", "if false && isCatalogOutdated &&"},
+	{integrationPackage, "TestLockingCursorConflictsOnlyWithChangesOfWhatItUses", "sql/result.go", "if isCatalogOutdated &&", "if false && isCatalogOutdated &&"},
 	{"pgwire", "TestCursorRepeatsNoRowIfItsSecondExecutionDiffers", "sql/result_restart.go", "skipped == origin.fetched", "skipped.rowCount >= 0"},
 	{"pgwire", "TestReplayedStatementKeepsItsProfile", "sql/retry.go", "s.txn.Request.History = st.getHistory()", ""},
 	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/plan/implication.go",

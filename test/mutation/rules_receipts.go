@@ -11,6 +11,6 @@ var receiptMutations = []mutation{
 		"l.droppedThrough = max(l.droppedThrough, l.previous.newest)", ""},
 	{"kv/regional", "TestS28CheckpointWithoutTheReceiptProvesNoAbort", "kv/regional/checkpoint.go",
 		"receiptLog{droppedThrough: body.lastPrepare}", "receiptLog{}"},
-	{"server", "TestS28ForwardedWritesLearnTheirOutcomes", "sql/forward/combining.go",
+	{integrationPackage, "TestS28ForwardedWritesLearnTheirOutcomes", "sql/forward/combining.go",
 		"followerIDs, id)", "followerIDs, kv.ForwardID{SentAt: id.SentAt})"},
 }

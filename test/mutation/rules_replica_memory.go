@@ -18,5 +18,5 @@ var replicaMemoryMutations = []mutation{
 		"response.Timestamp, response.LeaderTime", "response.Timestamp, response.Timestamp"},
 	{"kv/txn", "TestS18JoinedReadReportsASkippedPrepare", "kv/host/join.go",
 		" SkippedPrepare: joined.SkippedPrepare,", ""},
-	{"server", "TestQueryThroughAnIndexSeesOwnWrites", "kv/txn/join.go", "!hasSameKeys", "!hasSameKeys && false"},
+	{integrationPackage, "TestQueryThroughAnIndexSeesOwnWrites", "kv/txn/join.go", "!hasSameKeys", "!hasSameKeys && false"},
 }

@@ -8,6 +8,6 @@ var roundTripMutations = []mutation{
 	{"kv/txn", "TestS26DeferralSeesEveryAcknowledgedCommit", "kv/txn/deferred_hold.go", " | hold.write.Hold.GetColumns()", ""},
 	{"kv/txn", "TestHoldIsNotDeferredOnARowThatHasChangedSinceTheSnapshot", "kv/txn/deferred_hold.go", " || c.Response.LastChange > t.getValidTimestamp()", ""},
 	{"kv/txn", "TestOnlyTheLockingScanOfARepeatedSpanLocks", "kv/txn/repeated_scan.go", "options.Lock != kv.NoLock || options.LockShared:", "options.LockShared:"},
-	{"server", "TestReportRunsAtItsRows", "sql/exec/report.go", "return isLong && ", "return isLong && pageCount < 0 && "},
-	{"server", "TestReportReadsOneSnapshot", "sql/forward/worker.go", "t.ImportSnapshot(part.snapshot)", "error(nil)"},
+	{integrationPackage, "TestReportRunsAtItsRows", "sql/exec/report.go", "return isLong && ", "return isLong && pageCount < 0 && "},
+	{integrationPackage, "TestReportReadsOneSnapshot", "sql/forward/worker.go", "t.ImportSnapshot(part.snapshot)", "error(nil)"},
 }

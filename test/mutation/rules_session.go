@@ -1,7 +1,7 @@
 package main
 
 var sessionMutations = []mutation{
-	{"server", "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward/message.go",
+	{integrationPackage, "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward/message.go",
 		"r.unavailableTime + transit", "r.unavailableTime"},
 	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/sqltxn/statement.go",
 		"t.chooseSnapshot(start, isFirst)", "kv.AnySnapshot"},

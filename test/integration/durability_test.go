@@ -1,0 +1,103 @@
+package integration
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/server/servertest"
+)
+
+// durabilityRoundTrip is the default of servertest.Options.RoundTrip.
+const durabilityRoundTrip = 80 * time.Millisecond
+
+// expectRoundTrips checks the command tag or SQLSTATE of statements, and how many round trips between regions they take.
+func expectRoundTrips(t *testing.T, connection *pgx.Conn, statements, expected string, roundTripCount int) {
+	t.Helper()
+	startedAt := time.Now()
+	tag, err := connection.Exec(t.Context(), statements)
+	answer, duration := cmp.Or(servertest.GetSQLState(err), tag.String()), time.Since(startedAt)
+	minimum := time.Duration(roundTripCount) * durabilityRoundTrip
+	if answer != expected || duration < minimum || duration > minimum+50*time.Millisecond {
+		t.Errorf("%s: got %q (%v) after %v, expected %q after %v plus at most 50ms",
+			statements, answer, err, duration, expected, minimum)
+	}
+}
+
+func TestRegionDurabilityCostsOneRoundTripOnEveryPath(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// With five nodes a region has collectors.
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 5})
+		local, remote := cluster.Connect(1), cluster.Connect(6)
+		servertest.Execute(t, local, `CREATE TABLE stock (id int PRIMARY KEY, available int);
+			CREATE TABLE payments (id int PRIMARY KEY REFERENCES stock ON DELETE CASCADE, total int) WITH (durability = 'region');
+			CREATE TABLE carts (id int PRIMARY KEY) WITH (read_replicas = 0);
+			CREATE ROLE cashier LOGIN SUPERUSER PASSWORD 'secret';
+			ALTER ROLE cashier SET commit_durability = 'region'`)
+		servertest.Execute(t, local, "INSERT INTO stock SELECT n, 100 FROM generate_series(1, 5) n")
+		servertest.WaitUntil(t, time.Minute, func() error {
+			_, err := remote.Exec(t.Context(), "INSERT INTO payments VALUES (1, 0)")
+			return err
+		})
+		servertest.Execute(t, local, "INSERT INTO payments VALUES (2, 0)") // It opens the connections.
+
+		const reserve, pay = "UPDATE stock SET available = available - 1 WHERE id = 1", "UPDATE payments SET total = total + 1 WHERE id = 1"
+		expectRoundTrips(t, local, reserve, "UPDATE 1", 0)
+		expectRoundTrips(t, remote, reserve, "UPDATE 1", 1)
+		expectRoundTrips(t, local, pay, "UPDATE 1", 1)
+		expectRoundTrips(t, remote, pay, "UPDATE 1", 2)
+		expectRoundTrips(t, local, "DELETE FROM stock WHERE id = 2", "DELETE 1", 1)
+		expectRoundTrips(t, local, "DELETE FROM stock WHERE id = 3", "DELETE 1", 0)
+		expectRoundTrips(t, local, "BEGIN; "+reserve+"; SET LOCAL commit_durability = 'region'; COMMIT", "COMMIT", 1)
+		servertest.Execute(t, remote, "SET commit_durability = 'REGION'")
+		expectRoundTrips(t, remote, reserve, "UPDATE 1", 2)
+		expectRoundTrips(t, remote, "INSERT INTO stock VALUES (6, 1)", "INSERT 0 1", 2)
+
+		cashier, err := cluster.TryConnectAs(t.Context(), 1, "cashier", "secret")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer cashier.Close(t.Context())
+		expectRoundTrips(t, cashier, reserve, "UPDATE 1", 1)
+		expectRoundTrips(t, cashier, "INSERT INTO carts VALUES (1)", "55000", 0)
+		expectRoundTrips(t, cashier, "SELECT FROM carts", "SELECT 0", 0)
+		expectRoundTrips(t, cashier, "SELECT * FROM stock WHERE id = 4", "SELECT 1", 0)
+		servertest.Execute(t, local, "INSERT INTO stock VALUES (7, 1)")
+		expectRoundTrips(t, cashier, "SELECT * FROM stock WHERE id = 7", "SELECT 1", 1)
+		servertest.Execute(t, local, "INSERT INTO stock VALUES (8, 1)")
+		expectRoundTrips(t, cashier, "INSERT INTO stock VALUES (8, 1)", "23505", 1)
+
+		servertest.Execute(t, local, "ALTER TABLE payments RESET (durability)")
+		expectRoundTrips(t, local, pay, "UPDATE 1", 0)
+	})
+}
+
+func TestRegionDurabilityNeedsThreeRegionsAndAValidValue(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west"}, NodesPerRegion: 1})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE payments (id int PRIMARY KEY, total int); INSERT INTO payments VALUES (1, 1)")
+		servertest.Execute(t, connection, "ALTER TABLE payments SET (durability = region)")
+		servertest.Execute(t, connection, "CREATE INDEX ON payments (total)")
+		for statement, expected := range map[string]string{
+			"INSERT INTO payments VALUES (2, 1)":                                     "55000",
+			"SET commit_durability = 'planet'":                                       "22023",
+			"ALTER TABLE payments SET (durability = 'planet')":                       "22023",
+			"CREATE TABLE prices () WITH (locality = 'global', durability = 'zone')": "22023",
+		} {
+			if _, err := connection.Exec(t.Context(), statement); servertest.GetSQLState(err) != expected {
+				t.Errorf("%s: got %v, expected SQLSTATE %s", statement, err, expected)
+			}
+		}
+		_, err := connection.PgConn().CopyFrom(t.Context(), strings.NewReader("3\t1\n"), "COPY payments FROM STDIN")
+		if servertest.GetSQLState(err) != "55000" {
+			t.Errorf("COPY returned %v, expected SQLSTATE 55000", err)
+		}
+	})
+}

@@ -1,0 +1,132 @@
+package integration
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/server/servertest"
+)
+
+// openBlockBesideHolds makes row 1 hot. It returns a cross-region block with holds on rows 1 and 2, and a local
+// block that has run statements meanwhile.
+func (c *lockTest) openBlockBesideHolds(statements ...string) (remote, local *pgx.Conn) {
+	c.t.Helper()
+	remote, local = c.openSession(7, "BEGIN", formatDeposit(1), formatDeposit(2)), c.Connect(1)
+	for range 4 {
+		c.expectCode(local, "", formatDeposit(1))
+	}
+	c.expectCode(local, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'")
+	c.expectCode(local, "", statements...)
+	return remote, local
+}
+
+func TestBlockWithAHotRowPrecedesCrossRegionHolds(t *testing.T) {
+	runLockTest(t, func(c *lockTest) {
+		remote, local := c.openBlockBesideHolds(formatAccountLock(1), formatAccountLock(2), doubleBalance)
+		c.expectCode(local, "", "COMMIT")
+		c.expectCode(remote, "", "COMMIT")
+		servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = 209 FROM accounts WHERE id = 1")
+	})
+}
+
+func TestCommitsOnHotRowsAreAlignedWhileBlocksLockSeveral(t *testing.T) {
+	const buyerCount, spacing = 10, 37 * time.Millisecond
+	for lockCount, areAligned := range map[int]bool{1: false, 2: true} {
+		runLockTest(t, func(c *lockTest) {
+			remote, local := c.openBlockBesideHolds([]string{formatAccountLock(1), formatAccountLock(2)}[:lockCount]...)
+			c.expectCode(local, "", "ROLLBACK")
+			c.expectCode(remote, "", "ROLLBACK")
+			var buyers []*pgx.Conn
+			for range buyerCount {
+				buyers = append(buyers, c.Connect(7))
+			}
+			var results []<-chan error
+			for _, buyer := range buyers {
+				c.expectCode(local, "", formatDeposit(1))
+				results = append(results, c.startStatements(buyer, "BEGIN", formatDeposit(1), "COMMIT"))
+				time.Sleep(spacing)
+			}
+			var previous time.Time
+			batchCount := 0
+			for _, result := range results {
+				if c.expectResult(result, ""); time.Since(previous) > spacing/2 {
+					batchCount++
+				}
+				previous = time.Now()
+			}
+			if (batchCount <= 4) != areAligned {
+				t.Errorf("after a block with %d locks, %d commits ended at %d times", lockCount, buyerCount, batchCount)
+			}
+		})
+	}
+}
+
+func TestCommitFailsAfterAHoldCommitsUnderItsLock(t *testing.T) {
+	const lockWithoutCounter = "SELECT FROM accounts WHERE id IN (1, 2) FOR UPDATE"
+	for name, statements := range map[string][]string{
+		"no write":             {formatAccountLock(1)},
+		"write of the row":     {doubleBalance},
+		"unread counter":       {lockWithoutCounter},
+		"write of another row": {lockWithoutCounter, formatDeposit(3)},
+		"lock after rollback":  {"SAVEPOINT s", doubleBalance, "ROLLBACK TO s", lockWithoutCounter, formatDeposit(3)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, delay := range []time.Duration{0, 2 * time.Second} {
+				runLockTest(t, func(c *lockTest) {
+					remote, local := c.openBlockBesideHolds(statements...)
+					c.expectCode(remote, "", "COMMIT")
+					time.Sleep(delay)
+					c.expectCode(local, "40001", "COMMIT")
+				})
+			}
+		})
+	}
+}
+
+// A flush removes the versions that would show whether a hold has committed under the lock.
+func TestPrecedingLockIsVerifiedAfterAFlush(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"no write":             {formatAccountLock(1)},
+		"write of the row":     {doubleBalance},
+		"write of another row": {formatAccountLock(1), formatDeposit(3)},
+		"unread counter":       {"SELECT FROM accounts WHERE id IN (1, 2) FOR UPDATE"},
+	} {
+		for remoteEnd, expectedCode := range map[string]string{"ROLLBACK": "", "SELECT 1": "", "COMMIT": "40001"} {
+			t.Run(name+"/"+remoteEnd, func(t *testing.T) {
+				runLockTest(t, func(c *lockTest) {
+					remote, local := c.openBlockBesideHolds(statements...)
+					c.expectCode(remote, "", remoteEnd)
+					for range 20 {
+						c.expectCode(c.observer, "", formatDeposit(3))
+						time.Sleep(time.Second)
+					}
+					c.expectCode(local, expectedCode, "COMMIT")
+				})
+			})
+		}
+	}
+}
+
+func TestLockPrecedesALocalHoldAfterItsStall(t *testing.T) {
+	for statement, expectedBalance := range map[string]string{formatAccountLock(1): "105", doubleBalance: "209"} {
+		runLockTest(t, func(c *lockTest) {
+			remote := c.openSession(7, "BEGIN", formatDeposit(2))
+			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
+			stalled := c.startStatements(buyer, formatAccountLock(2))
+			time.Sleep(500 * time.Millisecond)
+			for range 4 {
+				c.expectCode(locker, "", formatDeposit(1))
+			}
+			c.expectCode(locker, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'", formatAccountLock(1))
+			c.expectCode(remote, "", "COMMIT")
+			c.expectResult(stalled, "")
+			buyerCommit := c.startStatements(buyer, "COMMIT")
+			time.Sleep(200 * time.Millisecond)
+			c.expectCode(locker, "", statement, "COMMIT")
+			c.expectResult(buyerCommit, "")
+			servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = "+expectedBalance+" FROM accounts WHERE id = 1")
+		})
+	}
+}
