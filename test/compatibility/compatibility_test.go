@@ -14,6 +14,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
@@ -31,7 +33,7 @@ var versionToWrite = flag.String("write", "", "write testdata/`VERSION`.zip befo
 
 var clusterOptions = servertest.Options{Regions: []string{"us-east", "us-west"}, NodesPerRegion: 1}
 
-// backupName is the backup's entry in a fixture. The other entries are HOST/PATH.
+// backupName is the single-file backup's entry in a fixture. The data directories are under HOST/PATH.
 const backupName = "cluster.backup"
 
 // loggedChanges run after the last flush of the store, so the data directories have them in the log only.
@@ -50,6 +52,22 @@ var expectedTrueQueries = []string{
 	"UPDATE stock SET available = available + 1 WHERE region = 'us-west' AND sku = 1 RETURNING available = 21",
 }
 
+// expectedTrueObjectQueries check the objects that fixtures have from 0.4.0 on.
+var expectedTrueObjectQueries = []string{
+	"SELECT (writer).city = 'Leeds' AND stars = 4 FROM reviews WHERE terms @@ to_tsquery('english', 'handle')",
+	"SELECT id = 1 FROM reviews WHERE body LIKE '%turd%'",
+	`SELECT id = 1 FROM reviews WHERE details @> '{"verified": true}'`,
+	"INSERT INTO reviews (id, stars, body) VALUES (2, 1, 'Leaking') RETURNING terms = 'leak:1'::tsvector",
+	"SELECT count_reviews(3) = 1",
+	"SELECT (SELECT day FROM early_visits) = 3 AND sum(day) = 33 FROM visits",
+	"SELECT reloptions::text LIKE '%30 days%' AND EXISTS (SELECT FROM carts) FROM pg_class WHERE relname = 'carts'",
+	"SELECT tablename = 'products' FROM pg_publication_tables WHERE pubname = 'catalog'",
+}
+
+// expectedSlotQuery checks the replication slot, which only the data directories have.
+const expectedSlotQuery = `SELECT count(*) = 1 FROM pg_logical_slot_peek_changes('changes', NULL, NULL)
+	WHERE data LIKE 'table public.notes: INSERT:%logged%'`
+
 func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 	if *versionToWrite != "" {
 		synctest.Test(t, writeFixture)
@@ -62,9 +80,15 @@ func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 		fixture, err := zip.OpenReader(path)
 		testutil.RequireNoError(t, err)
 		defer fixture.Close()
-		for name, load := range map[string]func(*testing.T, *zip.Reader) *servertest.Cluster{"directories": openDirectories, "backup": restoreBackup} {
+		loaders := map[string]func(*testing.T, *zip.Reader) *servertest.Cluster{"directories": openDirectories, "backup": restoreBackup}
+		queries := expectedTrueQueries
+		if hasLocations(&fixture.Reader) {
+			loaders["backup directory"], loaders["archive"] = restoreBackupDirectory, restoreArchive
+			queries = slices.Concat(queries, expectedTrueObjectQueries)
+		}
+		for name, load := range loaders {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { checkContents(t, load(t, &fixture.Reader)) })
+				synctest.Test(t, func(t *testing.T) { checkContents(t, load(t, &fixture.Reader), queries) })
 			})
 		}
 	}
@@ -73,9 +97,9 @@ func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 	}
 }
 
-func checkContents(t *testing.T, cluster *servertest.Cluster) {
+func checkContents(t *testing.T, cluster *servertest.Cluster, queries []string) {
 	connection := cluster.Connect(2)
-	for _, query := range expectedTrueQueries {
+	for _, query := range queries {
 		servertest.WaitUntilTrue(t, connection, 0, query)
 	}
 	servertest.WaitUntilTrue(t, connection, 10*time.Second,
@@ -101,6 +125,9 @@ func openDirectories(t *testing.T, fixture *zip.Reader) *servertest.Cluster {
 	}
 	cluster.Restart(cluster.ListNodes()...)
 	cluster.WaitUntilReady(cluster.ListNodes()...)
+	if hasLocations(fixture) {
+		servertest.WaitUntilTrue(t, cluster.Connect(2), 0, expectedSlotQuery)
+	}
 	return cluster
 }
 
@@ -124,6 +151,12 @@ func writeFixture(t *testing.T) {
 	setup, err := os.ReadFile("testdata/setup.sql")
 	testutil.RequireNoError(t, err)
 	servertest.Execute(t, connection, string(setup))
+	servertest.Execute(t, connection, "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')")
+	locationRoot := t.TempDir()
+	sendRequest(t, connection, &jobspb.BackupRequest{
+		Action: jobspb.BackupRequest_START_ARCHIVE, Location: newLocation(locationRoot, archiveDirectory),
+		ArchiveSettings: &jobspb.ArchiveSettings{RetentionNanoseconds: int64(time.Hour), BaseIntervalNanoseconds: int64(time.Hour)},
+	})
 	time.Sleep(10 * time.Second) // Rows reach the store when they are folded.
 	for _, id := range cluster.ListNodes() {
 		testutil.RequireNoError(t, cluster.GetServer(id).Placement().Host.Engine.Flush())
@@ -138,6 +171,9 @@ func writeFixture(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, err = connection.PgConn().CopyTo(t.Context(), entry, "COPY regionsql.backup TO STDOUT")
 	testutil.RequireNoError(t, err)
+	sendRequest(t, connection, &jobspb.BackupRequest{Action: jobspb.BackupRequest_BACKUP, Location: newLocation(locationRoot, backupDirectory)})
+	sendRequest(t, connection, &jobspb.BackupRequest{Action: jobspb.BackupRequest_STOP_ARCHIVE})
+	testutil.RequireNoError(t, fixture.AddFS(os.DirFS(locationRoot)))
 	cluster.Kill(cluster.ListNodes()...)
 	for _, id := range cluster.ListNodes() {
 		addFiles(t, fixture, servertest.GetHost(id), cluster.CopyDisk(id), servertest.DataDirectory)

@@ -13,3 +13,24 @@ INSERT INTO products VALUES
     (DEFAULT, 'café', 12.50, '{a,NULL}', '{"b": [1]}', '2024-02-29 12:00+00', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', 0.25, '1 year');
 INSERT INTO stock VALUES ('us-east', 1, 10), ('us-west', 1, 20);
 INSERT INTO notes VALUES ('stored'), ('deleted');
+
+-- Fixtures have these objects from 0.4.0 on.
+CREATE EXTENSION pg_trgm;
+CREATE DOMAIN rating AS int CHECK (VALUE BETWEEN 1 AND 5);
+CREATE TYPE author AS (name text, city text);
+CREATE TABLE reviews (id int PRIMARY KEY, stars rating, writer author, body text, terms tsvector, details jsonb);
+CREATE INDEX ON reviews USING gin (terms);
+CREATE INDEX ON reviews USING gin (body gin_trgm_ops);
+CREATE INDEX ON reviews USING gin (details);
+CREATE FUNCTION set_terms() RETURNS trigger LANGUAGE plpgsql
+    AS $$ BEGIN NEW.terms := to_tsvector('english', NEW.body); RETURN NEW; END $$;
+CREATE TRIGGER set_terms BEFORE INSERT OR UPDATE ON reviews FOR EACH ROW EXECUTE FUNCTION set_terms();
+CREATE FUNCTION count_reviews(min_stars int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM reviews WHERE stars >= min_stars';
+INSERT INTO reviews (id, stars, writer, body, details) VALUES (1, 4, ('Ada', 'Leeds'), 'Sturdy handles', '{"verified": true}');
+CREATE TABLE visits (day int PRIMARY KEY) PARTITION BY RANGE (day);
+CREATE TABLE early_visits PARTITION OF visits FOR VALUES FROM (0) TO (10);
+CREATE TABLE other_visits PARTITION OF visits DEFAULT;
+INSERT INTO visits VALUES (3), (30);
+CREATE TABLE carts (id int PRIMARY KEY, updated_at timestamptz) WITH (ttl_column = 'updated_at', ttl = '30 days');
+INSERT INTO carts VALUES (1, now());
+CREATE PUBLICATION catalog FOR TABLE products;
