@@ -186,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The index upgrade blocked healthy regions and backups](index-upgrade-blocks-healthy-regions.md) | Progress for each home; bounded reads |
 | [What the bug fixes cost the shop](cost-of-bug-fixes.md) | CPU, latency and retries against e00228e |
 | [All changes of 0.3.0](changes-in-0.3.0.md) | The full list that the changelog summarizes |
+| [Fixes in 0.4.0](changes-in-0.4.0.md) | The full list that the changelog summarizes |
 | [A stale query of the schema exceeded its bound](stale-schema-exceeds-bound.md) | The clock check follows the schema read too |
 | [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |
 | [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |
