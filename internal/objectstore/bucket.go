@@ -28,6 +28,8 @@ const (
 	responseTimeout = 30 * time.Second
 	dialTimeout     = 5 * time.Second
 	maxIdleRequests = 16
+
+	maxTransferAttempts = 3
 )
 
 // httpClient contacts only the host of a request: it uses no proxy and follows no redirect.
@@ -113,17 +115,22 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.convertError(ctx, "write", name, err)
 }
 
+// Get repeats a transfer that ends within the body. The SDK retries only failures up to the response's header.
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)})
-	if err != nil {
-		return nil, b.convertError(ctx, "read", name, err)
+	for attempt := 1; ; attempt++ {
+		object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+		if err != nil {
+			return nil, b.convertError(ctx, "read", name, err)
+		}
+		data := bytes.NewBuffer(make([]byte, 0, min(max(aws.ToInt64(object.ContentLength), 0), MaxObjectBytes)+bytes.MinRead))
+		_, err = data.ReadFrom(io.LimitReader(object.Body, MaxObjectBytes+1))
+		object.Body.Close()
+		if data.Len() > MaxObjectBytes {
+			return nil, newSizeError(b, name)
+		} else if err == nil || attempt == maxTransferAttempts {
+			return data.Bytes(), b.convertError(ctx, "read", name, err)
+		}
 	}
-	defer object.Body.Close()
-	data := bytes.NewBuffer(make([]byte, 0, min(max(aws.ToInt64(object.ContentLength), 0), MaxObjectBytes)+bytes.MinRead))
-	if _, err = data.ReadFrom(io.LimitReader(object.Body, MaxObjectBytes+1)); data.Len() > MaxObjectBytes {
-		return nil, newSizeError(b, name)
-	}
-	return data.Bytes(), b.convertError(ctx, "read", name, err)
 }
 
 func (b *bucket) List(ctx context.Context, directory string) (names []string, err error) {

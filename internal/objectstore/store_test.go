@@ -65,3 +65,21 @@ func TestBucketClassifiesErrorsAndFollowsNoRedirect(t *testing.T) {
 		t.Error("the client followed a redirect")
 	}
 }
+
+func TestBucketRepeatsATransferThatEndsWithinTheBody(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Length", "5")
+		if response.Write([]byte("wh")); requestCount.Add(1) == maxTransferAttempts {
+			response.Write([]byte("ole"))
+		}
+	}))
+	defer server.Close()
+	store, err := Open("s3://b/p?endpoint="+server.URL, testCredentials)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if data, err := store.Get(t.Context(), "object"); string(data) != "whole" || err != nil {
+		t.Errorf("Get returned %q and %v, expected \"whole\"", data, err)
+	}
+}
