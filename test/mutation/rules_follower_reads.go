@@ -9,6 +9,8 @@ var followerReadMutations = []mutation{
 
 	{"replication", "TestS26UnreachableHolderStallsWritesOnceUntilItsLeaseEnds", "replication/member.go",
 		"> l.releasedIndex", "> m.log.committedIndex"},
+	{"replication", "TestS12PowerLossKeepsCommitsWhoseSyncTheLeaderHasPostponed", "replication/member.go",
+		"m.log.requiredSequence > w.durableSequence", "m.log.requiredSequence > w.durableSequence && w.postponedSize == 0"},
 	{"replication", "TestS26SlowFollowerLosesItsLease", "replication/follower_lease.go",
 		"l.member.manager.now >= f.lease.suspendedUntil && ", ""},
 	{"replication", "TestS26NoLeaseIsGrantedIfItWouldStallWritesForASecond", "replication/follower_lease.go",
