@@ -298,7 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
 | [Packet loss refused a statement of many remote lookups](packet-loss-refuses-long-statement.md) | Stalls count in full only while they are the majority |
-| [Retries are refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | Open |
+| [Retries were refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | The start of a run needs at most two scans |
 | [A forwarded statement was refused late after a heal](late-refusal-after-handshake.md) | It waits for its connection at the gateway, within the timeout |
 | [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
 | [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |
@@ -392,7 +392,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | Open |
 | [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
-| [Inserts of explicit keys starve the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | Open |
+| [Inserts of explicit keys starved the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | After a conflict the run starts with an incomplete record |
 | [`BETWEEN` computed an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Each comparison binds its own aggregate |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computed its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | The select list runs at `FETCH` |

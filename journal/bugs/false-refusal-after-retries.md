@@ -1,4 +1,4 @@
-# Open: retries are refused with `58R01` in a healthy cluster
+# Retries were refused with `58R01` in a healthy cluster
 
 **Symptom.** Found by a model running the audit, in seed 5. Two serial inserts on one node got `58R01` for another region at the same instant,
 11 s after the last fault and 4 s after a `setval`.
@@ -13,6 +13,6 @@ serial inserts got the audit's error, and both succeeded with the attempt below.
 
 **Failed attempt.** 9bad9e1e counted a nearby replica's normal wait as a round trip. The start of a run takes no locks, so the insert then waited for as long as
 one client inserted explicit keys. A model testing it also saw refusals 3.0 s after a cut with a timeout of 2 s, against at most 2.56 s before. A wait without an end and a weaker bound are worse than
-an error that the client can retry, so it was undone. A fix has to make the start of a run take precedence over explicit keys.
+an error that the client can retry, so it was undone. [The fix](explicit-keys-starve-serial-insert.md) bounds the start of a run to two scans.
 
-**Test.** `explicit-keys-starve-serial-insert.py`.
+**Test.** `TestExplicitKeysDoNotStarveTheFirstDraw`.

@@ -2,6 +2,8 @@ package integration
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,6 +130,90 @@ func TestS23FirstDrawRacesWithAnExplicitKey(t *testing.T) {
 			if commitErr := <-result; (drawErr == nil) == (commitErr == nil) {
 				t.Errorf("delay %v: the draw returned %v and the commit %v, expected one success", delay, drawErr, commitErr)
 			}
+		}
+	})
+}
+
+const insertExplicitOrder = "INSERT INTO orders (id) VALUES ($1)"
+
+func TestExplicitKeysDoNotStarveTheFirstDraw(t *testing.T) {
+	const maxFirstDrawLatency = 6 * time.Second
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		drawer := cluster.Connect(1)
+		servertest.Execute(t, drawer, createSerialOrders)
+		servertest.Execute(t, drawer, "SET unavailable_timeout = '2s'; SET statement_timeout = '12s'")
+		var writers sync.WaitGroup
+		var isStopped atomic.Bool
+		defer writers.Wait()
+		defer isStopped.Store(true)
+		for index := range 6 {
+			writer := cluster.Connect(cluster.ListNodes()[index%3])
+			writers.Go(func() {
+				for key := 1_000_000 + index; !isStopped.Load(); key += 10 {
+					if _, err := writer.Exec(t.Context(), insertExplicitOrder, key); err != nil {
+						t.Errorf("the insert of key %d failed: %v", key, err)
+						return
+					}
+				}
+			})
+		}
+		for round := range 3 {
+			time.Sleep(2 * time.Second)
+			servertest.Execute(t, drawer, "SELECT setval('orders_id_seq', $1)", 1+1000*round)
+			startTime := time.Now()
+			servertest.Execute(t, drawer, insertSerialOrder)
+			if elapsed := time.Since(startTime); elapsed > maxFirstDrawLatency {
+				t.Errorf("the first draw of round %d took %v, expected at most %v", round, elapsed, maxFirstDrawLatency)
+			}
+		}
+	})
+}
+
+// commitIncompleteRecord starts a run at firstKey in a block, each attempt of which overlaps an explicit key of other.
+// The third attempt skips the scan, and so commits. It returns the next value of the sequence, whose increment is 100.
+func commitIncompleteRecord(t *testing.T, drawer, other *pgx.Conn, firstKey int) (nextKey int) {
+	t.Helper()
+	servertest.Execute(t, drawer, "SELECT setval('orders_id_seq', $1, false)", firstKey)
+	for attempt, code := range []string{pgerrcode.SerializationFailure, pgerrcode.SerializationFailure, ""} {
+		servertest.Execute(t, drawer, "BEGIN")
+		servertest.Execute(t, drawer, insertExplicitOrder, -firstKey)
+		nextKey = servertest.QueryValue[int](t, drawer, insertSerialOrder+" RETURNING id + 100")
+		servertest.Execute(t, other, insertExplicitOrder, firstKey-1000+attempt)
+		expectSQLState(t, drawer, fmt.Sprint("attempt ", attempt), "COMMIT", code)
+	}
+	return nextKey
+}
+
+func TestS23IncompleteRecordMissesNoKey(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		drawer, other := cluster.Connect(2), cluster.Connect(3)
+		servertest.Execute(t, drawer, createSerialOrders+"; ALTER SEQUENCE orders_id_seq INCREMENT 100")
+		// No record covers these keys. The three attempts of commitIncompleteRecord draw the values before them.
+		servertest.Execute(t, other, "INSERT INTO orders (id) VALUES (10300), (10400)")
+		firstKey := 10000
+		commitIncompleteRecord(t, drawer, other, firstKey)
+		// A block that has read the record does not complete it.
+		servertest.Execute(t, drawer, "BEGIN; INSERT INTO orders (id) VALUES (0)")
+		expectSQLState(t, drawer, "draw under the incomplete record", insertSerialOrder, pgerrcode.UniqueViolation)
+		servertest.Execute(t, drawer, "ROLLBACK")
+		expectSQLState(t, drawer, "draw that completes the record", insertSerialOrder, pgerrcode.UniqueViolation)
+		expectLocalInsert(t, drawer)
+
+		for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
+			firstKey += 10000
+			explicitKey := commitIncompleteRecord(t, drawer, other, firstKey) + 100
+			result := make(chan error, 1)
+			go func() {
+				time.Sleep(delay)
+				_, err := other.Exec(t.Context(), insertExplicitOrder, explicitKey)
+				result <- err
+			}()
+			time.Sleep(500 * time.Millisecond)
+			servertest.Execute(t, drawer, insertSerialOrder)
+			if err := <-result; err != nil {
+				t.Fatalf("delay %v: the insert of key %d failed: %v", delay, explicitKey, err)
+			}
+			expectSQLState(t, drawer, fmt.Sprint("draw of a concurrent key, delay ", delay), insertSerialOrder, pgerrcode.UniqueViolation)
 		}
 	})
 }

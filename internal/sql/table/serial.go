@@ -3,16 +3,11 @@ package table
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math"
-	"slices"
-	"time"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
-	"regionsql/internal/sql/types"
 )
 
 // S23 lets an insert skip the other regions' check of a key that nextval has just returned.
@@ -24,22 +19,24 @@ import (
 //
 // A new index starts with a record of emptyRun, which has no draws and only one bucket. While that bucket is
 // unmarked the index is empty, so the first real run starts without a read of any region.
+//
+// Any other run starts with a scan of the highest keys, which each new explicit key invalidates. After a conflict the
+// run therefore starts with an incomplete record: it proves nothing, but makes every later explicit key write its marker.
+// A scan at any later snapshot then finds all other keys, and needs no validation.
 
 const (
 	// emptyRun differs from every Draw.Run.
 	emptyRun = -1
 	// bucketBits trades the markers of a bulk load against the draws that one explicit key makes global.
 	bucketBits = 6
-	// maxInspectedKeys bounds the keys of each home that a new record marks. Its floor covers the others.
-	maxInspectedKeys = 64
-	// startLockTimeout ends a wait of MaybeStartRun for a lock, whose holder may be waiting for the caller.
-	startLockTimeout = time.Second
 )
 
 // The columns of a serial record.
 const (
 	recordRunColumn   kvrow.ColumnID = 1
 	recordFloorColumn kvrow.ColumnID = 2
+	// recordIncompleteColumn is absent from a complete record.
+	recordIncompleteColumn kvrow.ColumnID = 3
 )
 
 // HasSerialRecord reports whether every writer of x must maintain S23. It ignores the column's default, which
@@ -61,6 +58,8 @@ type SerialRecord struct {
 	index *Index
 	// run is zero if the index has no record.
 	run, floor int64
+	// isIncomplete is set while keys that were stored before the record may lack their markers.
+	isIncomplete bool
 	// isMarked describes bucket, if hasBucket is set.
 	bucket              int64
 	hasBucket, isMarked bool
@@ -74,6 +73,7 @@ func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index, options kv.
 	row, err := r.getRow(ctx, txn, 0, 0, options)
 	r.run, _ = row.GetInt(recordRunColumn)
 	r.floor, _ = row.GetInt(recordFloorColumn)
+	_, r.isIncomplete = row.GetInt(recordIncompleteColumn)
 	return r, err
 }
 
@@ -89,6 +89,9 @@ func CreateSerialRecord(txn kv.Txn, index *Index) error {
 
 func (r *SerialRecord) write(txn kv.Txn) error {
 	row := kvrow.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
+	if r.isIncomplete {
+		row = row.AppendInt(recordIncompleteColumn, 1)
+	}
 	return txn.Put(r.getKey(0, 0), row, kvrow.AllColumns)
 }
 
@@ -132,7 +135,7 @@ const (
 func (r *SerialRecord) CheckDraw(ctx context.Context, txn kv.Txn, draw Draw) (DrawStatus, error) {
 	r.drawCount++
 	if r.drawCount == 1 && r.needsRun(draw) {
-		if err := r.startRun(ctx, txn, draw); err != nil {
+		if err := r.startRun(ctx, txn, draw, txn.LocksReads()); err != nil {
 			return ForeignDraw, err
 		}
 	}
@@ -141,7 +144,7 @@ func (r *SerialRecord) CheckDraw(ctx context.Context, txn kv.Txn, draw Draw) (Dr
 	if r.hasForeignDraw {
 		return ForeignDraw, nil
 	}
-	if !r.covers(draw.Value) {
+	if r.isIncomplete || !r.covers(draw.Value) {
 		return UncertainDraw, nil
 	}
 	if err := r.readMarker(ctx, txn, draw.Value, kv.ReadOptions{}); err != nil || r.isMarked {
@@ -174,106 +177,4 @@ func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, op
 	row, err := r.getRow(ctx, txn, r.run, bucket, options)
 	r.bucket, r.hasBucket, r.isMarked = bucket, err == nil, row != nil
 	return err
-}
-
-// MaybeStartRun tries to write the record for the run of draw in a separate transaction, if caller sees none.
-// Otherwise all concurrent first inserts of a run would write it, and only one of them could commit.
-func (s *Sequences) MaybeStartRun(
-	ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw, options kv.StatementOptions,
-) error {
-	record, err := ReadSerialRecord(ctx, caller, index, kv.ReadOptions{IsUntracked: true})
-	if err != nil || !record.needsRun(draw) {
-		return err
-	}
-	options.LockTimeout = startLockTimeout
-	err = s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		txn.BeginStatement(options)
-		// The index of another schema may have further homes, or rows that caller has not committed.
-		if version, err := txn.GetSchemaVersion(ctx); err != nil || version != schemaVersion {
-			return err
-		}
-		record, err := ReadSerialRecord(ctx, txn, index, kv.ReadOptions{})
-		if err != nil || !record.needsRun(draw) {
-			return err
-		}
-		return record.startRun(ctx, txn, draw)
-	})
-	if pgerror.GetCode(err) == pgerror.RegionUnavailable && !errors.Is(err, errUnconfirmedUpdate) {
-		return err // The statement has used up its unavailable timeout.
-	}
-	// After another failure, CheckDraw writes the record in caller.
-	return caller.RequireSnapshot(ctx, kv.CurrentSnapshot)
-}
-
-func (r *SerialRecord) needsRun(draw Draw) bool { return draw.Run != r.run && draw.Run != 0 }
-
-// startRun writes a record for the run of draw. Stored keys that the run has yet to reach get markers, so a few
-// outliers do not raise the floor above all its values.
-func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) error {
-	// A draw from before a setval stays foreign. Otherwise two runs would replace each other's record in turn, and
-	// each replacement would fail all concurrent inserts.
-	isRevoked, err := draw.isRevoked(ctx, txn)
-	if err != nil || isRevoked {
-		return err
-	}
-	isEmpty, err := r.provesIndexEmpty(ctx, txn)
-	if err != nil {
-		return err
-	}
-	r.run, r.hasBucket = draw.Run, false
-	if isEmpty {
-		return r.write(txn)
-	}
-	var outliers []int64
-	if outliers, r.floor, err = r.readHighestKeys(ctx, txn, draw.Value); err != nil {
-		return err
-	}
-	for _, key := range outliers {
-		if err := r.MarkKey(ctx, txn, key); err != nil {
-			return err
-		}
-	}
-	return r.write(txn)
-}
-
-// provesIndexEmpty reports whether no home has a key above the floor. txn conflicts with the insert of one.
-func (r *SerialRecord) provesIndexEmpty(ctx context.Context, txn kv.Txn) (bool, error) {
-	if r.run != emptyRun {
-		return false, nil
-	}
-	marker, err := r.getRow(ctx, txn, emptyRun, 0, kv.ReadOptions{})
-	return marker == nil, err
-}
-
-// readHighestKeys returns some stored keys from minimum up, and a bound on all other keys of every home.
-func (r *SerialRecord) readHighestKeys(
-	ctx context.Context, txn kv.Txn, minimum int64,
-) (highest []int64, bound int64, err error) {
-	column := r.index.KeyColumns[0]
-	scans := NewScans(r.index.ListSpans(), maxInspectedKeys)
-	for i := range scans {
-		scans[i].Reverse = !column.Order.Descending
-	}
-	bound = math.MinInt64
-	for len(scans) > 0 {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{SeeStatementWrites: true, SkipsOptionalLocks: true}); err != nil {
-			return nil, 0, err
-		}
-		for _, scan := range scans {
-			for i, pair := range scan.Pairs {
-				key, _, err := types.DecodeKey(pair.Key[kvkey.IndexPrefixLength:], column.Type)
-				if err != nil {
-					return nil, 0, err
-				}
-				precedesUnreadKeys := i == len(scan.Pairs)-1 && !scan.Done
-				if key.Int() < minimum || precedesUnreadKeys {
-					bound = max(bound, key.Int())
-				} else {
-					highest = append(highest, key.Int())
-				}
-			}
-		}
-		scans = slices.DeleteFunc(scans, func(scan kv.Scan) bool { return scan.Done || len(scan.Pairs) > 0 })
-	}
-	return highest, bound, nil
 }
