@@ -421,3 +421,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The original of a moved disk lost the commits of its copy](copy-on-another-machine.md) | A leader alone confirms no suspect disk; a start records its process |
 | [A witness at twice its quota dropped entries that it had reported](witness-quota-drops-reported-entries.md) | A full log refuses entries |
 | [The zero-loss certificate ignored a gateway's older topology](certificate-ignores-earlier-witnesses.md) | T must follow the last change of the witnesses and of k |
+| [A migration failed because of one in another database](migration-fails-beside-other-database.md) | A function belongs to its database; a retry locks the schema version exclusively |

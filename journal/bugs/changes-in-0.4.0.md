@@ -24,3 +24,5 @@ The changelog has a page for each release, so this entry keeps the full list.
 - A voter's original disk no longer loses commits that its copy made on another machine, if a leader or a stop record had confirmed that copy.
 - `region recover global` repeats no sequence value if one region is intact. It advances a sequence of `bigint` values by 2^48 instead of 2^26. Declare it `AS integer` if a program stores its values in a narrower type.
 - An online schema change that waits for an unavailable region releases the catalog lock after 1 s. `region recover` reports its waits for that lock.
+- Inserts of explicit keys no longer starve the first serial insert after `setval`.
+- A retried migration no longer deadlocks with a schema change in another database.

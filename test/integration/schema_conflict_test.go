@@ -1,8 +1,10 @@
 package integration
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -235,24 +237,35 @@ func TestCopyOutlastsUnrelatedSchemaChanges(t *testing.T) {
 	})
 }
 
+// connectToNewDatabase creates the database name, and connects to it on the node of admin.
+func connectToNewDatabase(t *testing.T, admin *pgx.Conn, name string) *pgx.Conn {
+	t.Helper()
+	servertest.Execute(t, admin, "CREATE DATABASE "+name)
+	config := admin.Config()
+	config.Database = name
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
+}
+
 func TestCatalogReaderConflictsOnlyWithItsDatabase(t *testing.T) {
 	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
 		admin := cluster.Connect(1)
-		servertest.Execute(t, admin, "CREATE DATABASE other")
-		config := admin.Config()
-		config.Database = "other"
-		other, err := pgx.ConnectConfig(t.Context(), config)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer other.Close(t.Context())
+		other := connectToNewDatabase(t, admin, "other")
+		const createFunction = "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
 		for i, test := range []struct {
 			connection   *pgx.Conn
 			change, code string
 		}{
 			{other, "CREATE SCHEMA app; CREATE TYPE mood AS ENUM (); CREATE TABLE added (id serial)", ""},
 			{other, "DROP TABLE added; DROP TYPE mood", ""},
+			{other, createFunction, ""},
+			{other, "DROP FUNCTION get_one", ""},
+			{other, "CREATE PUBLICATION everything FOR ALL TABLES", ""},
 			{other, "CREATE ROLE added", "40001"},
+			{admin, createFunction, "40001"},
+			{admin, "CREATE PUBLICATION everything FOR ALL TABLES", "40001"},
 			{admin, "CREATE TABLE added ()", "40001"},
 		} {
 			migrator := cluster.Connect(1)
@@ -261,5 +274,31 @@ func TestCatalogReaderConflictsOnlyWithItsDatabase(t *testing.T) {
 			expectSQLState(t, migrator, test.change, fmt.Sprintf("CREATE TABLE migrated%d (); COMMIT", i), test.code)
 			servertest.Execute(t, migrator, "ROLLBACK")
 		}
+	})
+}
+
+// The third attempt of a migration locks the schema version at its first read. A shared lock would deadlock with the
+// commit of any other schema change.
+func TestRetriedMigrationDoesNotDeadlockWithAnotherDatabase(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		const readCatalog = "SELECT count(*) FROM pg_class"
+		admin, migrator := cluster.Connect(1), cluster.Connect(2)
+		other := connectToNewDatabase(t, admin, "other")
+		servertest.Execute(t, other, "BEGIN; CREATE TABLE unrelated ()")
+		for attempt := range 2 {
+			servertest.Execute(t, migrator, "BEGIN")
+			servertest.Execute(t, migrator, readCatalog)
+			servertest.Execute(t, admin, fmt.Sprintf("CREATE TABLE rival%d ()", attempt))
+			expectSQLState(t, migrator, "early attempt", "CREATE TABLE migrated ()", "40001")
+			servertest.Execute(t, migrator, "ROLLBACK")
+		}
+		servertest.Execute(t, migrator, "BEGIN")
+		servertest.Execute(t, migrator, readCatalog)
+		var otherCommit sync.WaitGroup
+		defer otherCommit.Wait()
+		otherCommit.Go(func() { expectSQLState(t, other, "migration of the other database", "COMMIT", "") })
+		time.Sleep(time.Second)
+		expectSQLState(t, migrator, "third attempt", "CREATE TABLE migrated ()", "")
+		expectSQLState(t, migrator, "third attempt", "COMMIT", "")
 	})
 }

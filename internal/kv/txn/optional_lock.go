@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -37,6 +38,10 @@ func (t *transaction) addReadLocks(c *readCall) {
 	locksHome := c.Home != clusterid.GlobalHome || conflictCount >= globalConflictsBeforeLocking
 	read.LockShared = lock == kv.SharedReadLock || (t.retry.locksReads && locksHome)
 	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
+	if read.LockShared && t.retry.history.hasLockedSchema && bytes.Equal(read.GetFirstKey(), kvkey.SchemaVersionKey) {
+		// The upgrade of a shared lock would deadlock with the commit of a schema change in any database.
+		lock = kv.RowUpdateLock
+	}
 	if lock < kv.RowUpdateLock {
 		return
 	}

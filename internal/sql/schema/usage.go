@@ -136,10 +136,15 @@ func getDatabaseUseKey(database OID) []byte { return getSearchKey(qualifiedName{
 // No name has the byte 0xFF.
 func getCatalogUseKey(database OID) []byte { return getSearchKey(qualifiedName{database, "\xff"}) }
 
-// findDatabaseOf returns the database that contains the descriptor oid, or 0.
+// findDatabaseOf returns the database that contains the descriptor oid, or 0. Every database lists all subscriptions.
 func (c *Catalog) findDatabaseOf(oid OID) OID {
-	if namespace := c.GetNamespace(oid); namespace != nil {
-		return namespace.Database
+	switch descriptor := c.descriptors[oid].(type) {
+	case *Namespace:
+		return descriptor.Database
+	case *Publication:
+		return descriptor.Database
+	case *Routine:
+		return c.findDatabaseOf(descriptor.Namespace)
 	}
 	if descriptor := c.descriptors[oid]; descriptor != nil {
 		for _, name := range listNames(descriptor) {
