@@ -91,7 +91,9 @@ func resolveCopyColumns(relation *schema.Table, list []*pg_query.Node) (ordinals
 
 // buildCopyQuery returns the query whose rows COPY TO writes.
 func (s *Session) buildCopyQuery(st *step, node *pg_query.CopyStmt) (*pg_query.Node, error) {
-	if err := checkCopySupported(node); err != nil || node.Query != nil {
+	if node.Query.GetMergeStmt() != nil {
+		return nil, pgerror.Unsupported("MERGE in COPY")
+	} else if err := checkCopySupported(node); err != nil || node.Query != nil {
 		return node.Query, err
 	}
 	if err := s.beginStatementFor(st.prepared.statement, 0); err != nil {

@@ -296,7 +296,7 @@ func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 		return completion{isSuspended: true, rowCount: rowCount}, nil
 	}
 	switch r.command {
-	case "INSERT", "UPDATE", "DELETE":
+	case "INSERT", "UPDATE", "DELETE", "MERGE":
 		rowCount = r.rowCount
 	}
 	return completion{command: r.command, rowCount: getTagCount(r.command, rowCount)}, err

@@ -257,7 +257,7 @@ func (s *statement) setRoutineBody(routine *schema.Routine, options map[string]*
 				continue
 			}
 			rejectIf(node.GetSelectStmt() == nil && node.GetInsertStmt() == nil && node.GetUpdateStmt() == nil &&
-				node.GetDeleteStmt() == nil, "a utility statement in an unquoted SQL function body")
+				node.GetDeleteStmt() == nil && node.GetMergeStmt() == nil, "a utility statement in an unquoted SQL function body")
 			routine.Body += pgerror.Must(parse.Deparse(node)) + ";"
 		}
 	}
@@ -270,7 +270,7 @@ func (s *statement) bindRoutineBody(routine *schema.Routine) {
 		s.freezeLiterals(statement, compile)
 		targets := slices.Concat(
 			listTargets(statement, (*pg_query.InsertStmt).GetRelation), listTargets(statement, (*pg_query.UpdateStmt).GetRelation),
-			listTargets(statement, (*pg_query.DeleteStmt).GetRelation))
+			listTargets(statement, (*pg_query.DeleteStmt).GetRelation), listTargets(statement, (*pg_query.MergeStmt).GetRelation))
 		for _, name := range targets {
 			target := s.resolveRelation(name, anyKind)
 			name.Catalogname, name.Schemaname = "", s.editor.GetNamespace(target.Namespace).Name

@@ -151,8 +151,8 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	switch event {
 	case parentDeleted:
 		r.action = r.OnDelete
-		if operation, changesChild := operationsOnDelete[r.action]; changesChild {
-			if err := checkReplicaIdentity(scope.Environment.Catalog, incoming.Child, operation); err != nil {
+		if childEvent, changesChild := eventsOnDelete[r.action]; changesChild {
+			if err := checkReplicaIdentity(scope.Environment.Catalog, incoming.Child, childEvent); err != nil {
 				return nil, err
 			}
 		}

@@ -1,4 +1,4 @@
-// Package dml compiles and runs INSERT, UPDATE and DELETE, and the row passes of schema changes.
+// Package dml compiles and runs INSERT, UPDATE, DELETE and MERGE, and the row passes of schema changes.
 //
 // Each changed row goes through a rowWriter. That completes and checks it by the table's rowRules, and queues its
 // events. The table's batch turns it into index writes, assuming that its new unique keys are free; batch.flush
@@ -39,7 +39,7 @@ func compileMutation(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, er
 	case *pg_query.Node_DeleteStmt:
 		return compileDelete(scope, statement.DeleteStmt)
 	case *pg_query.Node_MergeStmt:
-		return nil, pgerror.Unsupported("MERGE")
+		return compileMerge(scope, statement.MergeStmt)
 	}
 	return nil, fmt.Errorf("dml: %T is not a mutation", node.Node)
 }

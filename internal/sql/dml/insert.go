@@ -139,21 +139,25 @@ func (n *insertion) compileRows(scope *plan.Scope, statement *pg_query.InsertStm
 	if !isPlainValues(query) {
 		return n.compileQuery(scope, statement.Cols, query)
 	}
-	ordinals, err := resolveInsertColumns(n.table, statement.Cols, len(query.ValuesLists[0].GetList().Items))
+	return n.compileValueLists(scope, statement.Cols, query.ValuesLists)
+}
+
+func (n *insertion) compileValueLists(scope *plan.Scope, columns, lists []*pg_query.Node) error {
+	ordinals, err := resolveInsertColumns(n.table, columns, len(lists[0].GetList().Items))
 	if err != nil {
 		return err
 	}
-	for _, list := range query.ValuesLists {
+	for _, list := range lists {
 		items := list.GetList().Items
 		if len(items) != len(ordinals) {
 			return pgerror.New(pgerrcode.SyntaxError, "VALUES lists must all be the same length")
 		}
 		values := make([]exec.Expr, len(items))
 		for i, item := range items {
-			if item.GetSetToDefault() != nil && listIndirection(statement.Cols, i) == nil {
+			if item.GetSetToDefault() != nil && listIndirection(columns, i) == nil {
 				continue
 			}
-			err := n.compileValue(scope, statement.Cols, ordinals, values, i, func(t types.Type) (exec.Expr, error) {
+			err := n.compileValue(scope, columns, ordinals, values, i, func(t types.Type) (exec.Expr, error) {
 				return scope.CompileAssignment(item, t, n.table.Columns[ordinals[i]].Name)
 			})
 			if err != nil {

@@ -282,10 +282,11 @@ type routedModification struct {
 	slots  plan.PartitionSlots
 }
 
-func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlots, command string, operation schema.Operations) (exec.Mutation, error) {
-	r, err := newRouter(scope, m.writer, command)
+// compileRouting takes the ordinals of the columns whose UPDATE OF triggers fire.
+func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlots, assignedOrdinals []int) (routed routedModification, err error) {
+	r, err := newRouter(scope, m.writer, m.getCommand())
 	if err != nil {
-		return nil, err
+		return routed, err
 	}
 	isUpdate, mayMove := len(m.assignments) > 0, false
 	for _, l := range r.leaves {
@@ -296,8 +297,12 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 		}
 	}
 	for _, l := range r.leaves {
-		if err = checkReplicaIdentity(scope.Environment.Catalog, l.table, operation); err == nil && isUpdate {
-			if l.updateTriggers, err = l.compileTriggers(scope, schema.Update, listOrdinals(l.assignments)); err == nil {
+		var triggerOrdinals []int
+		for _, ordinal := range assignedOrdinals {
+			triggerOrdinals = append(triggerOrdinals, l.ordinals[ordinal])
+		}
+		if err = checkReplicaIdentity(scope.Environment.Catalog, l.table, m.getEvent()); err == nil && isUpdate {
+			if l.updateTriggers, err = l.compileTriggers(scope, schema.Update, triggerOrdinals); err == nil {
 				err = l.addReferences(scope, false, listOrdinals(l.assignments))
 			}
 		}
@@ -307,7 +312,7 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 			}
 		}
 		if err != nil {
-			return nil, err
+			return routed, err
 		}
 	}
 	if mayMove {
@@ -319,7 +324,7 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 // Start implements exec.Mutation.
 func (m routedModification) Start(s *exec.State, step *exec.MutationStep) error {
 	m.router.start(s)
-	if err := m.modification.Start(s, step); err != nil {
+	if err := m.modification.Start(s, step); err != nil || m.source.node == nil {
 		return err
 	}
 	return m.source.getIterator(s).Open()
@@ -329,10 +334,14 @@ func (m routedModification) Start(s *exec.State, step *exec.MutationStep) error 
 func (m routedModification) Advance(s *exec.State, emit func() error) (rowCount int64, isDone bool, err error) {
 	hasRow, err := m.source.getIterator(s).Next()
 	if hasRow {
-		err = m.changeRow(s, func() error {
-			rowCount = 1
-			return emit()
-		})
+		var w *rowWriter
+		var l *leaf
+		if w, l, err = m.readRow(s); err == nil && !w.hasWritten(w.oldRow) {
+			err = m.changeRow(w, l, func() error {
+				rowCount = 1
+				return emit()
+			})
+		}
 	}
 	if !hasRow || err != nil {
 		return 0, true, m.router.endMutation(s, err)
@@ -340,16 +349,16 @@ func (m routedModification) Advance(s *exec.State, emit func() error) (rowCount 
 	return rowCount, false, nil
 }
 
-func (m routedModification) changeRow(s *exec.State, emit func() error) error {
-	tableOID := s.Slots[m.slots.Table]
-	l := m.router.byOID[schema.OID(tableOID.Int())]
+// readRow returns the partition of the source's row, and its writer, whose oldRow is that row.
+func (m routedModification) readRow(s *exec.State) (*rowWriter, *leaf, error) {
+	l := m.router.byOID[schema.OID(s.Slots[m.slots.Table].Int())]
 	w := exec.GetLocal[rowWriter](s, l.changeLocal).attach(m.router.useLeaf(s, l))
-	if err := l.decoder.Decode(s.Slots[m.slots.Key].Bytes(), s.Slots[m.slots.Row].Bytes(), w.oldRow); err != nil {
-		return err
-	} else if w.hasWritten(w.oldRow) {
-		return nil
-	}
-	target := m.getSlots(s, m.firstSlot)
+	return w, l, l.decoder.Decode(s.Slots[m.slots.Key].Bytes(), s.Slots[m.slots.Row].Bytes(), w.oldRow)
+}
+
+func (m routedModification) changeRow(w *rowWriter, l *leaf, emit func() error) error {
+	s := w.state
+	tableOID, target := s.Slots[m.slots.Table], m.getSlots(s, m.firstSlot)
 	l.copyToParent(target, w.oldRow)
 	var err error
 	if len(m.assignments) > 0 {

@@ -37,6 +37,11 @@ var mutationTemplates = []string{
 	"UPDATE c SET n = n - 1 WHERE id IN (#, #, #) AND NOT EXISTS (SELECT FROM p WHERE p.id = c.n)",
 	"DELETE FROM p WHERE id = #", "DELETE FROM p WHERE u IN (#, #)", "DELETE FROM c WHERE p = #", "DELETE FROM g WHERE id > #",
 	"WITH gone AS (DELETE FROM c WHERE id = # RETURNING p) UPDATE p SET n = n + 1 WHERE id IN (SELECT p FROM gone)",
+	`MERGE INTO p USING (VALUES (# % 6, ?::int), (6 + #, #)) v (k, d) ON id = k WHEN MATCHED AND n < d THEN UPDATE SET n = n + d
+		WHEN MATCHED AND n > # THEN UPDATE SET n = n - 1 WHEN NOT MATCHED AND d > # THEN INSERT (id, n) VALUES (k, d)`,
+	"MERGE INTO p USING (SELECT # AS k) v ON u = k WHEN MATCHED AND n > # THEN DELETE WHEN MATCHED THEN UPDATE SET id = # WHEN NOT MATCHED THEN INSERT VALUES (#, k, #)",
+	"MERGE INTO c USING p ON c.id = p.id AND p.n > # WHEN MATCHED THEN UPDATE SET p = p.id, u = p.u WHEN NOT MATCHED AND p.n = # THEN INSERT (id, p, u, n) VALUES (id, id, u, n)",
+	"MERGE INTO g USING c ON g.c = c.id WHEN MATCHED AND c.n > # THEN DELETE WHEN NOT MATCHED AND c.id > # THEN INSERT VALUES (#, c.id)",
 	"CREATE UNIQUE INDEX extra ON c ((n + id)) WHERE n > #", "CREATE INDEX extra ON p (n DESC, u)", "DROP INDEX extra",
 	"ALTER TABLE p ALTER n TYPE numeric(9)", "ALTER TABLE p ALTER n TYPE int", "ALTER TABLE c DROP n, ADD n int DEFAULT ?",
 	"ALTER TABLE g ADD PRIMARY KEY (id, c)", "ALTER TABLE g DROP CONSTRAINT g_pkey",
@@ -99,6 +104,9 @@ func TestRandomMutationsOfPartitionsMatchPostgres(t *testing.T) {
 		"UPDATE c SET k = k + 1 WHERE (id, k) IN (SELECT id, k FROM c WHERE n >= # ORDER BY k DESC, id LIMIT 1 FOR UPDATE SKIP LOCKED)",
 		"DELETE FROM c WHERE k <= # AND id = #", "DELETE FROM c USING p WHERE p.id = c.k AND p.n = # AND c.id > #", "DELETE FROM p WHERE id = # + 8",
 		"WITH gone AS (DELETE FROM c WHERE k = # RETURNING id, n) INSERT INTO c (id, k, n) SELECT id, #, n FROM gone ON CONFLICT DO NOTHING",
+		`MERGE INTO c USING (VALUES (# % 6, #), (6 + #, #)) v (i, j) ON id = i AND k = j WHEN MATCHED AND n > # THEN DELETE
+			WHEN MATCHED THEN UPDATE SET k = #, n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (i, j, ?, #)`,
+		"MERGE INTO c USING p ON p.id = c.p WHEN MATCHED AND p.n = # THEN DELETE WHEN MATCHED AND c.k > # THEN UPDATE SET n = p.n",
 		"SELECT id, k FROM c WHERE k IN (#, #, ?) ORDER BY 1, 2", "SELECT count(*), min(k), max(n) FROM c WHERE k >= # AND k < # + 3",
 		"SELECT id, k FROM c WHERE k > # AND id = # ORDER BY k", "SELECT n FROM c WHERE k <> # ORDER BY n DESC LIMIT 3",
 		"SELECT p.id, count(c) FROM p LEFT JOIN c ON c.k = p.id + # GROUP BY 1 ORDER BY 1",

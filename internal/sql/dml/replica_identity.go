@@ -11,16 +11,16 @@ import (
 	"regionsql/internal/sql/schema"
 )
 
-// operationsOnDelete has what each ON DELETE action does to the children.
-var operationsOnDelete = map[schema.Action]schema.Operations{
-	schema.Cascade: schema.PublishesDelete, schema.SetNull: schema.PublishesUpdate, schema.SetDefault: schema.PublishesUpdate,
+// eventsOnDelete has what each ON DELETE action does to the children.
+var eventsOnDelete = map[schema.Action]schema.Privileges{
+	schema.Cascade: schema.Delete, schema.SetNull: schema.Update, schema.SetDefault: schema.Update,
 }
 
 // checkReplicaIdentity refuses an update or a deletion that the consumer of a publication could not apply.
-func checkReplicaIdentity(catalog *schema.Catalog, target *schema.Table, operation schema.Operations) error {
-	verb, noun := "update", "updates"
-	if operation == schema.PublishesDelete {
-		verb, noun = "delete from", "deletes"
+func checkReplicaIdentity(catalog *schema.Catalog, target *schema.Table, event schema.Privileges) error {
+	operation, verb, noun := schema.PublishesUpdate, "update", "updates"
+	if event == schema.Delete {
+		operation, verb, noun = schema.PublishesDelete, "delete from", "deletes"
 	}
 	for _, publication := range catalog.ListPublications(catalog.GetNamespace(target.Namespace).Database) {
 		entry, isPublished := publication.FindEntry(target)

@@ -12,7 +12,7 @@ import (
 // modification is a compiled UPDATE, or a DELETE if it has no assignments.
 type modification struct {
 	*writer
-	// source yields each target row, locked, in the slots from firstSlot.
+	// source yields each target row, locked, in the slots from firstSlot. An action of MERGE has none.
 	source      rowSource
 	firstSlot   int
 	assignments []assignment
@@ -38,32 +38,20 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
-	operation := schema.PublishesUpdate
-	if len(statement.TargetList) == 0 {
-		operation = schema.PublishesDelete
-	}
-	if err := checkReplicaIdentity(scope.Environment.Catalog, w.table, operation); err != nil {
-		return nil, err
-	}
 	source, err := scope.BindSource(w.table, statement.Relation, statement.FromClause, statement.WhereClause)
 	if err != nil {
 		return nil, err
 	}
-	m := &modification{writer: w, firstSlot: source.FirstSlot, runLocal: scope.AllocateLocal()}
-	if len(statement.TargetList) == 0 {
-		err = w.addReferences(scope, true, nil)
-	} else {
-		m.assignments, err = w.compileAssignments(scope, m.firstSlot, statement.TargetList)
-	}
+	m, err := newModification(scope, w, source.FirstSlot, statement.TargetList)
 	if err != nil {
 		return nil, err
 	}
-	if m.triggers, err = w.compileTriggers(scope, schema.ParsePrivilege(command), listOrdinals(m.assignments)); err != nil {
+	if m.triggers, err = w.compileTriggers(scope, m.getEvent(), listOrdinals(m.assignments)); err != nil {
 		return nil, err
 	}
 	var runner exec.Mutation = m
 	if source.Partition != nil {
-		if runner, err = m.compileRouting(scope, *source.Partition, command, operation); err != nil {
+		if runner, err = m.compileRouting(scope, *source.Partition, listOrdinals(m.assignments)); err != nil {
 			return nil, err
 		}
 	}
@@ -83,6 +71,29 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	m.source = newRowSource(scope, node)
 	return mutation, err
 }
+
+// newModification compiles the SET list targets, which is empty for a DELETE, for the row at firstSlot.
+func newModification(scope *plan.Scope, w *writer, firstSlot int, targets []*pg_query.Node) (m *modification, err error) {
+	m = &modification{writer: w, firstSlot: firstSlot, runLocal: scope.AllocateLocal()}
+	if len(targets) == 0 {
+		err = w.addReferences(scope, true, nil)
+	} else {
+		m.assignments, err = w.compileAssignments(scope, firstSlot, targets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, checkReplicaIdentity(scope.Environment.Catalog, w.table, m.getEvent())
+}
+
+func (m *modification) getCommand() string {
+	if len(m.assignments) == 0 {
+		return "DELETE"
+	}
+	return "UPDATE"
+}
+
+func (m *modification) getEvent() schema.Privileges { return schema.ParsePrivilege(m.getCommand()) }
 
 // modificationRun is the state of a modification in one execution.
 type modificationRun struct {
@@ -185,7 +196,9 @@ func (m *modification) Describe() exec.Description {
 	if len(m.assignments) > 0 {
 		description.Title = "Update on " + m.table.Name
 		lock := "exclusive, because the table has a trigger"
-		if m.table.PartitionKey != nil {
+		if m.source.node == nil {
+			lock = "exclusive, because the statement is a MERGE"
+		} else if m.table.PartitionKey != nil {
 			lock = "exclusive, because the table is partitioned"
 		} else if m.escrow != nil {
 			lock, description.Inputs = m.escrow.DescribeLock(), append(m.escrow.ListInputs(), m.source.node)

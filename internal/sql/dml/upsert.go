@@ -54,7 +54,7 @@ func (n *insertion) compileConflict(
 			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	scope.RequirePrivilege(n.table, "UPDATE")
-	if err := checkReplicaIdentity(scope.Environment.Catalog, n.table, schema.PublishesUpdate); err != nil {
+	if err := checkReplicaIdentity(scope.Environment.Catalog, n.table, schema.Update); err != nil {
 		return nil, err
 	}
 	n.tracksRows = n.tracksRows || n.source != nil || len(n.rows) > 1

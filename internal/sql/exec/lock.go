@@ -27,7 +27,9 @@ type LockRows struct {
 	Recheck *Recheck
 	// StoredRow, unless nil, replaces FirstSlot for the rows of a partitioned table.
 	StoredRow *StoredRowSlots
-	saved     SlotSet
+	// Presence, unless nil, is NULL for the input rows that have no row of the table. Those pass without a lock.
+	Presence *ColumnRef
+	saved    SlotSet
 }
 
 // StoredRowSlots hold the primary key of a row, which the input of LockRows sets, and its locked value, as bytes.
@@ -58,6 +60,9 @@ func ListKeySlots(layout *table.Layout, firstSlot int) (slots []int) {
 }
 
 func (n *LockRows) Prepare(needed SlotSet) SlotSet {
+	if n.Presence != nil {
+		needed = needed.With(n.Presence)
+	}
 	if stored := n.StoredRow; stored != nil {
 		n.saved = n.Input.Prepare(needed.Subtract(SlotSet{stored.Row}).Union([]int{stored.Key}))
 		return n.saved.Union([]int{stored.Row})
@@ -94,8 +99,10 @@ type lockIterator struct {
 	batch                    inputBatch
 	position, remainingCount int
 	keyBytes                 []byte
-	keys                     [][]byte
-	rows                     []kvrow.Row
+	// keys and rows are parallel. keyIndexes has the index in them of each row of the batch, or -1.
+	keys       [][]byte
+	rows       []kvrow.Row
+	keyIndexes []int
 	// seen holds the keys that passed Recheck: an untracked scan can meet a row again after it has changed.
 	seen keyTable
 }
@@ -124,13 +131,16 @@ func (it *lockIterator) Next() (bool, error) {
 	}
 }
 
-// loadRow makes row index of the batch the current row, and reports whether it is part of the result.
-func (it *lockIterator) loadRow(index int) (bool, error) {
-	s, recheck := it.s, it.Recheck
-	if it.rows[index] == nil || s.ReadView != nil && s.ReadView.IsOverwritten(it.keys[index]) {
+// loadRow makes the row at position of the batch the current row, and reports whether it is part of the result.
+func (it *lockIterator) loadRow(position int) (bool, error) {
+	s, recheck, index := it.s, it.Recheck, it.keyIndexes[position]
+	if index < 0 {
+		it.batch.restore(s, position)
+		return true, nil
+	} else if it.rows[index] == nil || s.ReadView != nil && s.ReadView.IsOverwritten(it.keys[index]) {
 		return false, nil
 	}
-	if it.batch.restore(s, index); it.StoredRow != nil {
+	if it.batch.restore(s, position); it.StoredRow != nil {
 		s.Slots[it.StoredRow.Row] = types.NewBytes(it.rows[index])
 	}
 	if recheck == nil {
@@ -152,10 +162,13 @@ func (it *lockIterator) lockBatch() error {
 	if err := it.batch.fill(it.s); err != nil || it.batch.rowCount == 0 {
 		return err
 	}
-	it.keys, it.keyBytes = it.keys[:0], it.keyBytes[:0]
+	it.keys, it.keyBytes, it.keyIndexes = it.keys[:0], it.keyBytes[:0], resizeSlice(it.keyIndexes, it.batch.rowCount)
 	row := it.s.Slots[it.FirstSlot:]
 	for i := range it.batch.rowCount {
-		if it.batch.restore(it.s, i); it.StoredRow != nil {
+		if it.batch.restore(it.s, i); it.Presence != nil && it.s.Slots[it.Presence.Slot].IsNull() {
+			it.keyIndexes[i] = -1
+			continue
+		} else if it.keyIndexes[i] = len(it.keys); it.StoredRow != nil {
 			it.keys = append(it.keys, it.s.Slots[it.StoredRow.Key].Bytes())
 			continue
 		}
@@ -167,8 +180,9 @@ func (it *lockIterator) lockBatch() error {
 		it.keyBytes = it.Layout.Primary().AppendKey(it.keyBytes, home, row)
 		it.keys = append(it.keys, slices.Clip(it.keyBytes[start:]))
 	}
-	it.rows = resizeSlice(it.rows, len(it.keys))
-	if err := it.s.Txn.Get(it.s.Ctx, it.keys, kv.ReadOptions{Lock: it.Policy}, it.rows); err != nil {
+	if it.rows = resizeSlice(it.rows, len(it.keys)); len(it.keys) == 0 {
+		return nil
+	} else if err := it.s.Txn.Get(it.s.Ctx, it.keys, kv.ReadOptions{Lock: it.Policy}, it.rows); err != nil {
 		return err
 	}
 	if it.Recheck != nil && it.s.ReadView != nil {

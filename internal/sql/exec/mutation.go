@@ -10,12 +10,12 @@ import "slices"
 // inserts pet 1, deletes the owners, and inserts pet 2. A step whose position in that order cannot be observed
 // instead runs whole at the start. Parents then usually precede their children, whose regions they determine.
 
-// Mutation is an INSERT, UPDATE or DELETE.
+// Mutation is an INSERT, UPDATE, DELETE or MERGE.
 type Mutation interface {
 	// Start precedes the first Advance of an execution.
 	Start(s *State, step *MutationStep) error
-	// Advance writes the next row, if any, or the few rows of one escrow update. It calls emit for each, with the
-	// slots that RETURNING reads set. Other mutations may advance while it evaluates an expression or calls emit.
+	// Advance writes the next row, if any, the few rows of one escrow update, or all of a MERGE. It calls emit for each,
+	// with the slots that RETURNING reads set. Other mutations may advance while it evaluates an expression or calls emit.
 	Advance(s *State, emit func() error) (rowCount int64, isDone bool, err error)
 	// Finish runs the events that all mutations of the statement have queued.
 	Finish(s *State) error

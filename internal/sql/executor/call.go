@@ -133,7 +133,7 @@ type UtilityResult struct {
 func IsPlanned(statement *pg_query.Node) bool {
 	switch statement.Node.(type) {
 	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
-		*pg_query.Node_ExplainStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:
+		*pg_query.Node_MergeStmt, *pg_query.Node_ExplainStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:
 		return true
 	}
 	return false

@@ -193,6 +193,14 @@ func (f operandFinder) visitStatement(node *pg_query.Node) {
 		f.visitSources(n.DeleteStmt.WithClause.GetCtes()...)
 		f.visitSources(n.DeleteStmt.UsingClause...)
 		f.visitExpressions(n.DeleteStmt.WhereClause)
+	case *pg_query.Node_MergeStmt:
+		f.visitSources(n.MergeStmt.WithClause.GetCtes()...)
+		f.visitSources(n.MergeStmt.SourceRelation)
+		f.visitExpressions(n.MergeStmt.JoinCondition)
+		for _, node := range n.MergeStmt.MergeWhenClauses {
+			clause := node.GetMergeWhenClause()
+			f.visitExpressions(slices.Concat([]*pg_query.Node{clause.Condition}, clause.TargetList, clause.Values)...)
+		}
 	}
 }
 

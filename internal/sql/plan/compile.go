@@ -64,7 +64,7 @@ type Environment struct {
 	Source string
 	// FindVirtualTable returns nil for a name that is no virtual table. It may be nil itself.
 	FindVirtualTable func(schemaName, name string) *VirtualTable
-	// CompileMutation compiles an INSERT, UPDATE or DELETE, apart from its WITH clause, in an empty scope.
+	// CompileMutation compiles an INSERT, UPDATE, DELETE or MERGE, apart from its WITH clause, in an empty scope.
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
 	// Routines is nil if the plan never runs. TemporaryRoutines may be nil.
 	Routines          RoutineLinker
@@ -211,7 +211,7 @@ func (c *compiler) allocateLocal() int {
 	return c.statement.Layout.LocalCount - 1
 }
 
-// Compile compiles a SELECT, INSERT, UPDATE, DELETE or EXPLAIN without modifying it. It infers
+// Compile compiles a SELECT, INSERT, UPDATE, DELETE, MERGE or EXPLAIN without modifying it. It infers
 // the type of each parameter that is missing from parameterTypes, or zero or Unknown there.
 func Compile(environment *Environment, statement *pg_query.Node, parameterTypes []types.Type) (*exec.Statement, error) {
 	return catchError(func() *exec.Statement {

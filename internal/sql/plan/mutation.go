@@ -37,6 +37,12 @@ func (s *Scope) bindMutation(
 		command, with = "UPDATE", statement.UpdateStmt.WithClause
 	case *pg_query.Node_DeleteStmt:
 		command, with = "DELETE", statement.DeleteStmt.WithClause
+	case *pg_query.Node_MergeStmt:
+		if !isTopLevel {
+			pgerror.Raise(pgerror.Unsupported("MERGE in a WITH query"))
+		}
+		checkMergeSyntax(statement.MergeStmt)
+		command, with = "MERGE", statement.MergeStmt.WithClause
 	}
 	if command == "" || s.Environment.CompileMutation == nil {
 		pgerror.Raise(pgerror.Unsupported("%s", strings.ToUpper(strings.TrimSuffix(getNodeName(node), "Stmt"))))
@@ -255,13 +261,18 @@ func (s *Source) Plan() (exec.Node, error) {
 	return catchError(func() exec.Node {
 		node := s.query.plan(s.compiler, request{}).node
 		projected := mapSlice(s.query.outputProjections, func(a exec.Assignment) int { return a.Slot })
-		needed := s.target.slots
-		if p := s.Partition; p != nil {
-			needed = exec.SlotSet{}.Union([]int{p.Table, p.Key, p.Row})
-		}
-		node.Prepare(needed.Union(s.compiler.references).Union(projected))
+		node.Prepare(s.listNeededSlots().Union(projected))
 		return node
 	})
+}
+
+// listNeededSlots returns the slots of the target row, and of each column that the statement names.
+func (s *Source) listNeededSlots() exec.SlotSet {
+	needed := s.target.slots
+	if p := s.Partition; p != nil {
+		needed = exec.SlotSet{}.Union([]int{p.Table, p.Key, p.Row})
+	}
+	return needed.Union(s.compiler.references)
 }
 
 // maxCandidateCost admits lookups of a list of keys in every region, and no scan of a table.
