@@ -1,16 +1,18 @@
 // Runs concurrent checkouts through the shop API of an unmodified Vendure, which never retries a transaction.
-// It prints the failures with their causes, and exits with status 1 if the stock does not match the orders.
+// It prints the failures with their causes, and exits with status 1 if a search is wrong or the stock does not match the orders.
 //
-// Usage: npm ci && node checkouts.js URL_OF_AN_EMPTY_DATABASE different|same
+// Usage: npm ci && node checkouts.js URL_OF_AN_EMPTY_DATABASE different|same [CHECKOUTS_PER_SHOPPER_AND_PHASE]
 'use strict';
 
 process.env.VENDURE_DISABLE_TELEMETRY = 'true';
 
 const assert = require('node:assert/strict');
+const { setTimeout: sleep } = require('node:timers/promises');
 const vendure = require('@vendure/core');
 
 const shopperCount = 8;
-const checkoutsPerPhase = 25;
+const checkoutsPerPhase = Number(process.argv[4] ?? 25);
+const indexTimeoutMs = 300_000;
 const phases = ['cold', 'warm-up', 'warm'];
 
 /** Counts the failed statements, by error and statement. It implements TypeORM's Logger. */
@@ -72,6 +74,7 @@ function startVendure(databaseUrl, errorLogger) {
     dbConnectionOptions: { type: 'postgres', url: databaseUrl, synchronize: true, logger: errorLogger },
     paymentOptions: { paymentMethodHandlers: [vendure.dummyPaymentHandler] },
     logger: new vendure.NoopLogger(),
+    plugins: [vendure.DefaultSearchPlugin.init({ indexStockStatus: true }), vendure.DefaultJobQueuePlugin],
   });
 }
 
@@ -93,13 +96,29 @@ async function createCatalog(application, serverUrl) {
   for (let index = 0; index < shopperCount; index++) {
     const name = `"product-${index}"`;
     const product = await admin.runOperation(`mutation { createProduct(input: {
-      translations: [{ languageCode: en, name: ${name}, slug: ${name}, description: "" }] }) { id } }`);
+      translations: [{ languageCode: en, name: ${name}, slug: ${name}, description: "${index % 2 ? 'running shoes' : 'wool socks'}" }] }) { id } }`);
     const [variant] = await admin.runOperation(`mutation { createProductVariants(input: [{
       productId: ${product.id}, sku: ${name}, price: 1000, stockOnHand: 1000, trackInventory: TRUE,
       translations: [{ languageCode: en, name: ${name} }] }]) { id } }`);
     variantIds.push(variant.id);
   }
   return variantIds;
+}
+
+/** Waits until the job queue has indexed the catalog, and then searches it by keyword. */
+async function checkSearch(serverUrl) {
+  const shop = new ApiSession(`${serverUrl}/shop-api`);
+  const countResults = async (term) => {
+    const result = await shop.runOperation(`{ search(input: { term: "${term}", groupByProduct: true }) { totalItems items { score } } }`);
+    assert.equal(result.items.length, result.totalItems);
+    return result.totalItems;
+  };
+  for (const deadline = Date.now() + indexTimeoutMs; await countResults('') < shopperCount; await sleep(200)) {
+    assert(Date.now() < deadline, `the search index is incomplete after ${indexTimeoutMs} ms`);
+  }
+  for (const [term, expected] of Object.entries({ shoe: shopperCount / 2, 'wool sock': shopperCount / 2, product: shopperCount, hat: 0 })) {
+    assert.equal(await countResults(term), expected, `results of the search for "${term}"`);
+  }
 }
 
 /** Buys one unit as a new guest. */
@@ -153,7 +172,9 @@ async function main() {
   const application = await startVendure(databaseUrl, errorLogger);
   try {
     const serverUrl = await application.getUrl();
+    await application.get(vendure.JobQueueService).start();
     const variantIds = await createCatalog(application, serverUrl);
+    await checkSearch(serverUrl);
     if (products === 'same') {
       variantIds.fill(variantIds[0]);
     }
@@ -162,6 +183,7 @@ async function main() {
       confirmedCount += await runPhase(phase, serverUrl, variantIds, errorLogger);
     }
     await checkStock(application, confirmedCount);
+    await checkSearch(serverUrl);
   } finally {
     await application.close();
   }
