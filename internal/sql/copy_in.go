@@ -72,9 +72,9 @@ func newCopyLoad(environment *plan.Environment, execution *exec.Context, node *p
 	load := &copyLoad{execution: execution, relation: relation}
 	if err != nil {
 		return nil, err
-	} else if load.relation.Kind != schema.TableKind {
+	} else if load.relation.GetSQLKind() != schema.TableKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot copy to %s "%s"`,
-			load.relation.Kind, load.relation.Name)
+			load.relation.GetSQLKind(), load.relation.Name)
 	}
 	if err := environment.Catalog.CheckPrivilege(environment.User, load.relation, schema.Insert); err != nil {
 		return nil, err

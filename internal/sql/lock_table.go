@@ -35,7 +35,7 @@ func (s *Session) lockNamedRelation(name *pg_query.RangeVar, node *pg_query.Lock
 		relation, err := s.resolveTable(name)
 		if err != nil {
 			return err
-		} else if relation.Kind == schema.SequenceKind {
+		} else if !isLockable(relation) {
 			return pgerror.New(pgerrcode.WrongObjectType, `cannot lock relation "%s"`, relation.Name)
 		}
 		if relation.OID != lockedOID {
@@ -56,6 +56,10 @@ func (s *Session) lockNamedRelation(name *pg_query.RangeVar, node *pg_query.Lock
 			return err
 		}
 	}
+}
+
+func isLockable(relation *schema.Table) bool {
+	return relation.GetSQLKind() == schema.TableKind || relation.Kind == schema.ViewKind
 }
 
 // lockRelation locks relation with the privileges of role, and for a view also the relations that it reads.
@@ -84,7 +88,7 @@ func (s *Session) lockRelation(relation *schema.Table, role schema.OID, node *pg
 		return err
 	}
 	for _, oid := range relation.Dependencies {
-		if source := s.getCatalog().GetTable(oid); source != nil && source.Kind != schema.SequenceKind {
+		if source := s.getCatalog().GetTable(oid); source != nil && isLockable(source) {
 			if err := s.lockRelation(source, relation.Owner, node, isVisited); err != nil {
 				return err
 			}

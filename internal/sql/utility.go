@@ -58,7 +58,9 @@ func (st *statement) needsOwnTransaction() bool {
 
 // findUtility returns nil for a statement that package plan compiles.
 func findUtility(node *pg_query.Node) *utility {
-	if ddl.GetTag(node) != "" {
+	if node.GetRefreshMatViewStmt().GetConcurrent() {
+		return newUtility(node, (*Session).runConcurrentRefresh)
+	} else if ddl.GetTag(node) != "" {
 		return newUtility(node, (*Session).runSchemaChange)
 	} else if subscription.GetTag(node) != "" {
 		return newUtility(node, (*Session).runSubscriptionStatement)
@@ -122,8 +124,7 @@ func skipStatement(_ *Session, _ *step, command string) (completion, error) {
 var statementNames = map[string]string{
 	"create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
 	"alter_tsconfiguration": "ALTER TEXT SEARCH CONFIGURATION", "alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
-	"define":           "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
-	"refresh_mat_view": "REFRESH MATERIALIZED VIEW",
+	"define": "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
 }
 
 func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, error) {

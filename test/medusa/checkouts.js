@@ -16,7 +16,7 @@ const medusaPath = require.resolve('@medusajs/cli/cli.js');
 const processOptions = {
   cwd: __dirname,
   stdio: ['ignore', process.stderr, process.stderr],
-  env: { ...process.env, DATABASE_URL: databaseUrl, MEDUSA_DISABLE_TELEMETRY: 'true', LOG_LEVEL: 'warn' },
+  env: { ...process.env, DATABASE_URL: databaseUrl, NODE_ENV: 'production', MEDUSA_DISABLE_TELEMETRY: 'true', LOG_LEVEL: 'warn' },
 };
 
 /** A client of the REST API. */

@@ -63,9 +63,12 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 	for _, command := range commands {
 		rejectIf(slices.Contains(unsupportedCommands[relation.Kind], command.Subtype),
 			`this change of %s "%s"`, relation.Kind, relation.Name)
+		if relation.GetSQLKind() == schema.MaterializedViewKind && !slices.Contains(materializedViewCommands, command.Subtype) {
+			fail(pgerrcode.WrongObjectType, `"%s" is not a table`, relation.Name)
+		}
 	}
 	if len(commands) > 0 {
-		s.editTable(s.resolveRelation(alter.Relation, schema.TableKind)).applyCommands(commands)
+		s.editTable(s.resolveStoredRelation(alter.Relation)).applyCommands(commands)
 	}
 	if newOwner != nil {
 		if relation.Sequence != nil && relation.Sequence.OwnerTable != 0 &&

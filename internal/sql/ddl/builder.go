@@ -63,7 +63,11 @@ func (b *tableBuilder) finish() {
 	slices.SortFunc(b.table.Checks, func(first, second schema.Check) int {
 		return cmp.Compare(first.Name, second.Name)
 	})
-	setDefaultDependencies(b.table)
+	if !b.table.HasQuery() {
+		setDefaultDependencies(b.table)
+	} else if slices.ContainsFunc(b.table.Parameters, schema.IsExpiryParameter) {
+		pgerror.Raise(pgerror.Unsupported("row expiry in a materialized view"))
+	}
 	pgerror.Must(b.table.FindExpiry())
 	b.applyRegionFrom()
 	b.checkRegionOfChildren()

@@ -78,19 +78,11 @@ func (s *statement) appendResultColumns(relation *schema.Table, columns []exec.C
 
 func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	into := create.Into
-	rejectIf(create.Objtype != pg_query.ObjectType_OBJECT_TABLE, "CREATE %s", getKeyword(create.Objtype))
 	rejectIf(create.Query.GetSelectStmt() == nil, "CREATE TABLE AS EXECUTE")
 	checkTableStorage(into.AccessMethod, into.TableSpaceName, into.OnCommit)
 	query := pgerror.Must(plan.Compile(s.Environment, create.Query, nil))
 	rejectIf(len(query.ParameterTypes) > 0, "a parameter in CREATE TABLE AS")
-	for _, access := range query.Accesses {
-		role := s.user
-		if access.View != nil {
-			role = access.View.Owner
-		}
-		pgerror.Raise(s.editor.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege)))
-	}
-	pgerror.Raise(s.editor.CheckExecutable(s.user, query.Routines))
+	pgerror.Raise(plan.CheckPrivileges(s.editor.Catalog, s.user, query))
 	s.runQuery = func() { pgerror.Raise(s.UseQueryTables(query)) }
 	created := s.startRelation(into.Rel, schema.TableKind, create.IfNotExists)
 	if created == nil {

@@ -35,7 +35,7 @@ func (d *dropper) dropDependentParts(user schema.Descriptor, dropped dependency)
 	case *schema.UserType:
 		d.dropDomainParts(user, dropped)
 	case *schema.Table:
-		if user.Kind == schema.ViewKind || user.PartitionKey != nil && slices.ContainsFunc(user.PartitionKey.Expressions, dropped.isInText) {
+		if user.HasQuery() || user.PartitionKey != nil && slices.ContainsFunc(user.PartitionKey.Expressions, dropped.isInText) {
 			d.dropDependentRelation(user)
 		} else {
 			d.dropRelationParts(user, dropped)

@@ -43,7 +43,12 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	switch n := node.Node.(type) {
 	case *pg_query.Node_CreateStmt:
 		return "CREATE TABLE", func() { s.createTable(n.CreateStmt) }
+	case *pg_query.Node_RefreshMatViewStmt:
+		return "REFRESH MATERIALIZED VIEW", func() { s.refreshMaterializedView(n.RefreshMatViewStmt) }
 	case *pg_query.Node_CreateTableAsStmt:
+		if n.CreateTableAsStmt.Objtype == pg_query.ObjectType_OBJECT_MATVIEW {
+			return "CREATE MATERIALIZED VIEW", func() { s.createMaterializedView(n.CreateTableAsStmt) }
+		}
 		return "CREATE TABLE AS", func() { s.createTableAs(n.CreateTableAsStmt) }
 	case *pg_query.Node_IndexStmt:
 		return "CREATE INDEX", func() { s.createIndex(n.IndexStmt) }

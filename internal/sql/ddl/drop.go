@@ -100,7 +100,7 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 		for _, reference := range d.editor.ListReferences(relation.OID) {
 			inner.dropDependentForeignKey(reference)
 		}
-		for _, view := range d.listDependents(relation.OID, schema.ViewKind) {
+		for _, view := range d.listDependentViews(relation.OID) {
 			inner.dropDependentRelation(view)
 		}
 		inner.dropDependentExpressions(relation.OID)
@@ -118,7 +118,8 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 // dropDependentExpressions removes the defaults, checks and triggers that name the relation or index oid.
 func (d *dropper) dropDependentExpressions(oid schema.OID) {
 	d.dropTriggersOfRelation(oid)
-	for _, user := range d.listDependents(oid, schema.TableKind) {
+	hasDependentDefault := func(t *schema.Table) bool { return !t.HasQuery() && slices.Contains(t.Dependencies, oid) }
+	for _, user := range d.editor.FilterTables(hasDependentDefault) {
 		updateDescriptor(d.statement, user, func(t *schema.Table) { d.dropDependentDefaults(t, oid) })
 	}
 	hasDependentCheck := func(t *schema.Table) bool {

@@ -103,7 +103,7 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newText string) {
 	users := s.listIndirectTypeUsers(enumType)
 	for _, user := range users {
-		for _, view := range s.listDependents(user.GetObject().OID, schema.ViewKind) {
+		for _, view := range s.listDependentViews(user.GetObject().OID) {
 			users = append(slices.Clip(users), view)
 		}
 	}

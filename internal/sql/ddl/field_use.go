@@ -163,7 +163,7 @@ func (s *statement) listFieldUses(user schema.Descriptor, tree *pg_query.Node) m
 func (s *statement) checkExpandingViews(relation *schema.Table) {
 	for _, user := range s.listPossibleFieldUsers() {
 		view, original := s.editor.GetTable(user.GetObject().OID), s.base.GetTable(user.GetObject().OID)
-		if view == nil || original == nil || view.Kind != schema.ViewKind || view.OID == relation.OID {
+		if view == nil || original == nil || !view.HasQuery() || view.OID == relation.OID {
 			continue
 		}
 		query := pgerror.Must(parse.ParseOne(original.Query)).Node

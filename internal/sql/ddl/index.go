@@ -48,7 +48,7 @@ func (s *statement) createIndex(create *pg_query.IndexStmt) {
 	if create.Concurrent {
 		s.requireImplicit("CREATE INDEX CONCURRENTLY")
 	}
-	b := s.editTable(s.resolveOwnedRelation(create.Relation, schema.TableKind))
+	b := s.editTable(requireOwner(s, s.resolveStoredRelation(create.Relation)))
 	for _, element := range create.IndexParams {
 		index.Columns = append(index.Columns, b.resolveIndexElement(element.GetIndexElem()))
 	}
@@ -194,7 +194,7 @@ func (b *tableBuilder) addIndex(index schema.Index, label string) {
 }
 
 func (b *tableBuilder) dropViewsOnPrimaryKey(d *dropper) {
-	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
+	for _, view := range b.listDependentViews(b.table.OID) {
 		if plan.NeedsPrimaryKey(*b.command.newEnvironment(b.base), b.base.GetTable(view.OID), b.table.OID) {
 			d.dropDependentRelation(view)
 		}

@@ -18,6 +18,7 @@ var relationKinds = map[pg_query.ObjectType]schema.Kind{
 	pg_query.ObjectType_OBJECT_TABLE:    schema.TableKind,
 	pg_query.ObjectType_OBJECT_VIEW:     schema.ViewKind,
 	pg_query.ObjectType_OBJECT_SEQUENCE: schema.SequenceKind,
+	pg_query.ObjectType_OBJECT_MATVIEW:  schema.MaterializedViewKind,
 }
 
 // anyKind lets resolveRelation accept a table, a view or a sequence.
@@ -31,7 +32,7 @@ func (s *statement) resolveRelation(name *pg_query.RangeVar, kind schema.Kind) *
 		pgerror.Must(s.resolver.ResolveNamespace(name.Schemaname))
 	}
 	relation := pgerror.Must(s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname))
-	if kind != anyKind && relation.Kind != kind {
+	if kind != anyKind && relation.GetSQLKind() != kind {
 		fail(pgerrcode.WrongObjectType, `"%s" is not a %s`, name.Relname, kind)
 	}
 	return relation
@@ -39,6 +40,14 @@ func (s *statement) resolveRelation(name *pg_query.RangeVar, kind schema.Kind) *
 
 func (s *statement) resolveOwnedRelation(name *pg_query.RangeVar, kind schema.Kind) *schema.Table {
 	return requireOwner(s, s.resolveRelation(name, kind))
+}
+
+// resolveStoredRelation returns the table or materialized view name.
+func (s *statement) resolveStoredRelation(name *pg_query.RangeVar) *schema.Table {
+	if relation := s.resolveRelation(name, anyKind); relation.Kind == schema.TableKind {
+		return relation
+	}
+	return s.resolveRelation(name, schema.TableKind)
 }
 
 func (s *statement) resolveOwnedIndex(name *pg_query.RangeVar) *schema.Table {

@@ -166,7 +166,7 @@ func (s *statement) addPublishedObjects(publication *schema.Publication, objects
 
 func (s *statement) addPublishedTable(publication *schema.Publication, object *pg_query.PublicationTable, isAdded map[schema.OID]bool) {
 	member := s.resolveOwnedRelation(object.Relation, anyKind)
-	if member.Kind != schema.TableKind {
+	if member.GetSQLKind() != schema.TableKind {
 		fail(pgerrcode.InvalidParameterValue, `cannot add relation "%s" to publication`, member.Name)
 	}
 	rejectIf(member.PartitionKey != nil, "a partitioned table in a publication, instead of its partitions or its schema,")

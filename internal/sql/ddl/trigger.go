@@ -87,7 +87,7 @@ func (s *statement) dropTrigger(drop *pg_query.DropStmt) {
 func (s *statement) createTrigger(create *pg_query.CreateTrigStmt) {
 	original := s.resolveRelation(create.Relation, anyKind)
 	rejectIf(original.Kind == schema.ViewKind, "a trigger on a view")
-	if original.Kind != schema.TableKind {
+	if original.GetSQLKind() != schema.TableKind {
 		fail(pgerrcode.WrongObjectType, `relation "%s" cannot have triggers`, original.Name)
 	} else if create.Timing&schema.InsteadBit != 0 {
 		pgerror.Raise(&pgerror.Error{

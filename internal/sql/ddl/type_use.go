@@ -104,7 +104,7 @@ func listStoredExpressions(descriptor schema.Descriptor) (texts []*string) {
 // stores those that visit reports as changed.
 func visitStoredTrees(descriptor schema.Descriptor, name string, visit func(*pg_query.Node) (isChanged bool)) {
 	name = strings.ReplaceAll(name, `"`, `""`)
-	if view, ok := descriptor.(*schema.Table); ok && view.Kind == schema.ViewKind && strings.Contains(view.Query, name) {
+	if view, ok := descriptor.(*schema.Table); ok && view.HasQuery() && strings.Contains(view.Query, name) {
 		if query := pgerror.Must(parse.ParseOne(view.Query)).Node; visit(query) {
 			view.Query = pgerror.Must(parse.Deparse(query))
 		}

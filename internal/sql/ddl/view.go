@@ -22,16 +22,7 @@ import (
 func (s *statement) createView(create *pg_query.ViewStmt) {
 	rejectIf(create.WithCheckOption != pg_query.ViewCheckOption_NO_CHECK_OPTION, "WITH CHECK OPTION")
 	rejectIf(len(create.Options) > 0, "a view option")
-	rejectParameters(create.Query)
-	stored := proto.CloneOf(create.Query)
-	s.restoreGatewayRegion(stored)
-	var query *exec.Statement
-	s.freezeLiterals(stored, func(environment *plan.Environment) {
-		query = pgerror.Must(plan.Compile(environment, stored, nil))
-	})
-	if len(query.Mutations) > 0 {
-		fail(pgerrcode.FeatureNotSupported, "views must not contain data-modifying statements in WITH")
-	}
+	stored, query := s.bindViewQuery(create.Query)
 	var view *schema.Table
 	replaced := s.editor.FindTable(s.resolveCreationNamespace(create.View.Schemaname).OID, create.View.Relname)
 	if !create.Replace || replaced == nil {
@@ -54,6 +45,20 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 		s.checkReplacedColumns(replaced, view)
 	}
 	s.editor.Put(view)
+}
+
+// bindViewQuery returns a copy of original whose literals mean the same in every session, and its plan.
+func (s *statement) bindViewQuery(original *pg_query.Node) (stored *pg_query.Node, query *exec.Statement) {
+	rejectParameters(original)
+	stored = proto.CloneOf(original)
+	s.restoreGatewayRegion(stored)
+	s.freezeLiterals(stored, func(environment *plan.Environment) {
+		query = pgerror.Must(plan.Compile(environment, stored, nil))
+	})
+	if len(query.Mutations) > 0 {
+		fail(pgerrcode.FeatureNotSupported, "views must not contain data-modifying statements in WITH")
+	}
+	return stored, query
 }
 
 // setViewQuery qualifies the relation names in query and records them as dependencies.
@@ -132,16 +137,15 @@ func visitRelationNames(root proto.Message, commonTables []string, visit func(*p
 	})
 }
 
-func (s *statement) listDependents(oid schema.OID, kind schema.Kind) []*schema.Table {
-	return s.editor.FilterTables(func(t *schema.Table) bool {
-		return t.Kind == kind && slices.Contains(t.Dependencies, oid)
-	})
+// listDependentViews returns the views and materialized views whose queries name the relation oid.
+func (s *statement) listDependentViews(oid schema.OID) []*schema.Table {
+	return s.editor.FilterTables(func(t *schema.Table) bool { return t.HasQuery() && slices.Contains(t.Dependencies, oid) })
 }
 
 // rewriteViews calls rewrite for each use of relation in a view, and stores the changed queries.
 func (s *statement) rewriteViews(relation *schema.Table, rewrite func(relationUse)) {
 	namespaceName := s.editor.GetNamespace(relation.Namespace).Name
-	for _, view := range s.listDependents(relation.OID, schema.ViewKind) {
+	for _, view := range s.listDependentViews(relation.OID) {
 		text, getStars := view.Query, func() starExpansions { return nil }
 		if original := s.base.GetTable(view.OID); original != nil && text == original.Query {
 			text = s.aliasAmbiguousRelations(text)

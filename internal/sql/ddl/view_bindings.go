@@ -122,7 +122,7 @@ func listAliasedJoins(query *pg_query.Node) []*pg_query.JoinExpr {
 
 // dropColumnFromJoinAliases removes the aliases that the joins of views give to the column id, which no view uses.
 func (b *tableBuilder) dropColumnFromJoinAliases(id kvrow.ColumnID) {
-	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
+	for _, view := range b.listDependentViews(b.table.OID) {
 		query := pgerror.Must(parse.ParseOne(view.Query)).Node
 		joins := listAliasedJoins(query)
 		if len(joins) == 0 {

@@ -309,7 +309,7 @@ func containsName(query *pg_query.Node, names ...string) bool {
 
 // listViewsOnColumn returns the views that use the column id of relation.
 func (s *statement) listViewsOnColumn(relation *schema.Table, id kvrow.ColumnID) []*schema.Table {
-	return slices.DeleteFunc(s.listDependents(relation.OID, schema.ViewKind), func(view *schema.Table) bool {
+	return slices.DeleteFunc(s.listDependentViews(relation.OID), func(view *schema.Table) bool {
 		isUsed := false
 		pgerror.Raise(s.compileBaseQuery(s.base.GetTable(view.OID).Query, func(environment *plan.Environment) {
 			environment.OnColumnUse = func(tableOID uint32, number int16) {

@@ -49,6 +49,8 @@ func resolveTarget(scope *plan.Scope, relation *pg_query.RangeVar, command strin
 	target, err := scope.ResolveTable(relation, command)
 	if err != nil {
 		return nil, err
+	} else if target.GetSQLKind() == schema.MaterializedViewKind {
+		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot change materialized view "%s"`, target.Name)
 	}
 	return addMutation(scope, target, command)
 }

@@ -62,6 +62,26 @@ func (r *RowStore) Add(s *State, row []types.Value) (err error) {
 	return r.tail.AppendRow(row)
 }
 
+// VisitRows calls visit with each row.
+func (r *RowStore) VisitRows(visit func(row []types.Value) error) error {
+	for _, row := range r.head {
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	if r.tail == nil {
+		return nil
+	}
+	reader, err := r.tail.NewReader()
+	for i := 0; i < r.tailCount && err == nil; i++ {
+		var row []types.Value
+		if row, err = reader.ReadRow(); err == nil {
+			err = visit(row)
+		}
+	}
+	return err
+}
+
 const sliceHeaderBytes = 24
 
 // TransitionScan reads a transition table of the innermost running trigger.

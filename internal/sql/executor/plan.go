@@ -112,16 +112,7 @@ func (x *Executor) compilePlan(st *Statement, key planKey, declaredTypes []types
 		Statement: compiled, Source: st, Effects: findEffects(st, compiled), DeclaredTypes: slices.Clone(declaredTypes),
 		key: key, tableLocks: sqltxn.ListPlanLocks(x.Txn.Schema.Catalog, compiled),
 	}
-	for _, access := range compiled.Accesses {
-		role := result.key.user
-		if access.View != nil {
-			role = access.View.Owner
-		}
-		if result.denial == nil {
-			result.denial = x.Txn.Schema.Catalog.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege))
-		}
-	}
-	result.denial = cmp.Or(result.denial, x.Txn.Schema.Catalog.CheckExecutable(key.user, compiled.Routines))
+	result.denial = plan.CheckPrivileges(x.Txn.Schema.Catalog, key.user, compiled)
 	return result, nil
 }
 

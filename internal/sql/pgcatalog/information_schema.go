@@ -18,7 +18,7 @@ func formatYesOrNo(condition bool) string { return chooseValue(condition, "YES",
 // listAccessibleTables returns the relations of the given kinds on which the user has a privilege.
 func (s snapshot) listAccessibleTables(kinds ...schema.Kind) []*schema.Table {
 	return slices.DeleteFunc(s.listTables(), func(table *schema.Table) bool {
-		return !slices.Contains(kinds, table.Kind) ||
+		return !slices.Contains(kinds, table.GetSQLKind()) ||
 			!s.Catalog.HasPrivilege(s.User, table, schema.GetAllPrivileges(table))
 	})
 }

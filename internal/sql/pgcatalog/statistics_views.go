@@ -7,7 +7,7 @@ import "strings"
 
 const (
 	tableNames = "c.oid AS relid, nspname AS schemaname, c.relname"
-	tableRows  = classesWithNamespaces + "WHERE c.relkind IN ('r', 'p')"
+	tableRows  = classesWithNamespaces + "WHERE c.relkind IN ('r', 'p', 'm')"
 	indexNames = "indrelid AS relid, indexrelid, nspname AS schemaname, t.relname, c.relname AS indexrelname"
 	indexRows  = classesWithNamespaces +
 		"JOIN pg_catalog.pg_index ON indexrelid = c.oid, pg_catalog.pg_class t WHERE t.oid = indrelid"

@@ -27,9 +27,10 @@ func addClasses(s *rowSet) {
 	for _, table := range tables {
 		indexes := listVisibleIndexes(table)
 		class := s.add("oid", table.OID, "relname", table.Name, "relnamespace", table.Namespace,
-			"relowner", table.Owner, "relkind", table.Kind, "relnatts", countAttributes(table),
+			"relowner", table.Owner, "relkind", table.GetSQLKind(), "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
-			"relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID] || len(table.Triggers) > 0,
+			"relhasrules", table.HasQuery(), "relispopulated", table.Materialization != schema.Unpopulated,
+			"relhastriggers", hasForeignKeys[table.OID] || len(table.Triggers) > 0,
 			"reloptions", s.listStorageOptions(table), "relacl", chooseValue(table.Kind == schema.CompositeKind, types.Null, s.listACL(table)),
 			"reltype", chooseValue(table.Kind == schema.SequenceKind, 0, schema.GetRowTypeOID(table.OID)))
 		if table.Kind == schema.TableKind {
@@ -189,7 +190,7 @@ func addSequences(s *rowSet) {
 // addViewRules gives each view a rule that has the view's OID.
 func addViewRules(s *rowSet) {
 	for _, table := range s.listTables() {
-		if table.Kind == schema.ViewKind {
+		if table.HasQuery() {
 			s.add("oid", table.OID, "ev_class", table.OID)
 		}
 	}
@@ -207,14 +208,14 @@ func addDependencies(s *rowSet) {
 			"refobjid", referenced, "refobjsubid", column, "deptype", kind)
 	}
 	for _, table := range s.listTables() {
-		switch table.Kind {
+		switch table.GetSQLKind() {
 		case schema.SequenceKind:
 			if column := s.getOwnerColumn(table.Sequence); column != nil {
 				isIdentity := column.Identity != 0 && slices.Contains(schema.ListDefaultSequences(column.Default), table.OID)
 				addDependency("pg_class", table.OID, table.Sequence.OwnerTable, column.ID,
 					chooseValue(isIdentity, internal, automatic))
 			}
-		case schema.ViewKind:
+		case schema.ViewKind, schema.MaterializedViewKind:
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)
 			for _, referenced := range schema.ListDefaultSequences(table.Query) {
 				if !slices.Contains(table.Dependencies, referenced) { // It is an index.

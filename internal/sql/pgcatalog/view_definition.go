@@ -25,14 +25,14 @@ func (s snapshot) newViewEnvironment() plan.Environment {
 // formatView returns a query from which CREATE VIEW recreates the view oid, with its column names.
 func (s snapshot) formatView(oid schema.OID) string {
 	view := s.Catalog.GetTable(oid)
-	if view == nil || view.Kind != schema.ViewKind {
+	if view == nil || !view.HasQuery() {
 		return ""
 	}
 	text, hasColumnNames := view.Query, false
 	// If the query no longer parses or compiles, its stored text is still the best description.
 	if query, err := parse.ParseOne(text); err == nil {
 		compiled, err := plan.Compile(new(s.newViewEnvironment()), query.Node, nil)
-		hasColumnNames = err == nil && slices.EqualFunc(compiled.Columns, view.Columns,
+		hasColumnNames = err == nil && slices.EqualFunc(compiled.Columns, listVisibleColumns(view),
 			func(output exec.Column, column schema.Column) bool { return output.Name == column.Name })
 		s.keepsRandomUUIDNames = len(listColumnNamingUUIDCalls(query.Node)) > 0
 		if s.getLocalityForm() != nativeForm && makeQueryPortable(query.Node) {
@@ -43,7 +43,7 @@ func (s snapshot) formatView(oid schema.OID) string {
 	}
 	if !hasColumnNames {
 		// Renaming the select list instead would change what ORDER BY, GROUP BY and DISTINCT ON refer to.
-		names := mapSlice(view.Columns, func(column schema.Column) string { return types.QuoteIdentifier(column.Name) })
+		names := mapSlice(listVisibleColumns(view), func(column schema.Column) string { return types.QuoteIdentifier(column.Name) })
 		text = "SELECT * FROM (" + text + ") renamed(" + strings.Join(names, ", ") + ")"
 	}
 	return " " + s.formatExpression(text, true) + ";"

@@ -10,6 +10,9 @@ var systemViews = []struct{ name, query string }{
 		relrowsecurity AS rowsecurity` + classesWithNamespaces + `WHERE relkind IN ('r', 'p')`},
 	{"pg_catalog.pg_views", `SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
 		pg_get_viewdef(c.oid) AS definition` + classesWithNamespaces + `WHERE relkind = 'v'`},
+	{"pg_catalog.pg_matviews", `SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner,
+		NULL::name AS tablespace, relhasindex AS hasindexes, relispopulated AS ispopulated,
+		pg_get_viewdef(c.oid) AS definition` + classesWithNamespaces + `WHERE relkind = 'm'`},
 	{"pg_catalog.pg_indexes", `SELECT nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
 		NULL::name AS tablespace, pg_get_indexdef(c.oid) AS indexdef` + classesWithNamespaces + `
 		JOIN pg_catalog.pg_index ON indexrelid = c.oid JOIN pg_catalog.pg_class t ON t.oid = indrelid`},

@@ -253,14 +253,7 @@ func (s *Scope) compileStatement(node *pg_query.Node) {
 		return
 	}
 	if selection := node.GetSelectStmt(); selection != nil {
-		q := s.bindTypedQuery(selection)
-		for _, expression := range append(q.listOutputs(), exec.NewAnd(q.from.conjuncts...), q.having) {
-			s.requireConstants(expression)
-		}
-		statement.Command, statement.ReturnsRows = "SELECT", true
-		statement.Columns = s.describeColumns(q)
-		statement.Outputs = q.listOutputs()
-		statement.Root = s.planQuery(q, nil)
+		s.compileSelect(s.bindTypedQuery(selection))
 		return
 	}
 	command, mutation, output := s.bindMutation(node, true)
@@ -272,6 +265,17 @@ func (s *Scope) compileStatement(node *pg_query.Node) {
 			statement.Outputs = append(statement.Outputs, exec.NewColumnRef(column.Type, output.Slots[i]))
 		}
 	}
+}
+
+func (s *Scope) compileSelect(q *query) {
+	for _, expression := range append(q.listOutputs(), exec.NewAnd(q.from.conjuncts...), q.having) {
+		s.requireConstants(expression)
+	}
+	statement := s.statement
+	statement.Command, statement.ReturnsRows = "SELECT", true
+	statement.Columns = s.describeColumns(q)
+	statement.Outputs = q.listOutputs()
+	statement.Root = s.planQuery(q, nil)
 }
 
 // planQuery returns the finished plan of a query whose consumer evaluates its outputs.

@@ -202,7 +202,13 @@ func (s *Scope) bindViewQuery(text string, oid uint32, privileged *schema.Table)
 func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (fromItem, *tableSource) {
 	source := s.newTableSource(relation, getAlias(name))
 	item := s.newTableItem(relation, source.alias, source.firstSlot)
+	if relation.Materialization == schema.Unpopulated {
+		s.rejectUnpopulated(relation)
+	}
 	item.lock = func(policy kv.LockPolicy) {
+		if relation.HasQuery() {
+			s.raiseAt(noLocation, pgerrcode.WrongObjectType, `cannot lock rows in materialized view "%s"`, relation.Name)
+		}
 		s.RequirePrivilege(relation, "UPDATE")
 		// Of several clauses, NOWAIT prevails over SKIP LOCKED, and that over waiting.
 		s.statement.Writes, s.statement.HasLockingClause = true, true

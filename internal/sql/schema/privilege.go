@@ -102,7 +102,7 @@ func GetNoun(descriptor Descriptor) string {
 	case *UserType:
 		return "type"
 	case *Table:
-		return d.Kind.String()
+		return d.GetSQLKind().String()
 	}
 	return "role"
 }

@@ -26,6 +26,8 @@ func (k Kind) String() string {
 	switch k {
 	case ViewKind:
 		return "view"
+	case MaterializedViewKind:
+		return "materialized view"
 	case SequenceKind:
 		return "sequence"
 	case CompositeKind:
@@ -61,6 +63,8 @@ type Table struct {
 	// Query is a view's SELECT, with schema-qualified relation names. Its output matches Columns by position.
 	Query    string    `json:",omitempty"`
 	Sequence *Sequence `json:",omitempty"`
+	// Materialization is set if the relation is a table that stores the result of Query.
+	Materialization Materialization `json:",omitempty" since:"5"`
 	// Change is the online schema change in progress. Readers ignore it.
 	Change *Change `json:",omitempty"`
 	// Publications lists those that name the table.

@@ -131,7 +131,7 @@ func (n tableName) resolve(catalog *schema.Catalog, database schema.OID) (table 
 	}
 	if table == nil {
 		return nil, pgerror.New(pgerrcode.UndefinedTable, `relation "%s.%s" does not exist`, n.namespace, n.name)
-	} else if table.Kind != schema.TableKind {
+	} else if table.GetSQLKind() != schema.TableKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot use relation "%s.%s" as logical replication target`, n.namespace, n.name)
 	}
 	return table, nil

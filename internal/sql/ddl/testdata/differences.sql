@@ -17,8 +17,6 @@ CREATE TABLE bad (name text COLLATE "de_DE");
 --> ERROR 0A000: collation "de_DE" is not supported
 CREATE INDEX ON t USING gist (list);
 --> ERROR 0A000: index access method "gist" is not supported
-CREATE MATERIALIZED VIEW bad AS SELECT 1;
---> ERROR 0A000: CREATE MATERIALIZED VIEW is not supported
 CREATE EXTENSION postgis;
 --> ERROR 0A000: extension "postgis" is not supported
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp";
