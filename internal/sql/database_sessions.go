@@ -42,6 +42,7 @@ func (e *Engine) serveListSessions(request transport.Request) {
 	var message sqlpb.DatabaseSessions
 	if err := proto.Unmarshal(request.Payload, &message); err == nil {
 		message.Pids = e.listLocalPIDs(schema.OID(message.Database))
+		message.TemporaryNamespaces = e.temporaryNamespaces.listNames()
 	}
 	request.Reply(codec.MarshalProtobuf(&message))
 }

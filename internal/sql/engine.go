@@ -109,6 +109,8 @@ type Engine struct {
 	admission     *admission.Controller
 	metrics       metrics
 
+	temporaryNamespaces temporaryNamespaces
+
 	mutex             sync.Mutex
 	sessions          map[int32]*Session
 	jobPIDs           map[int32]bool
@@ -147,6 +149,7 @@ func NewEngine(config Config) *Engine {
 	}
 	e.backups.RegisterJobs()
 	expiry.RegisterJobs(config.Jobs, &e.node)
+	e.enableTemporaryCleanup()
 	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Feeds != nil {
 		e.enableLogicalReplication()

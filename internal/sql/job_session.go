@@ -23,7 +23,7 @@ var errJobHasNoClient = pgerror.Unsupported("a function that needs the client's 
 func (s *Session) describeSession() *jobspb.Session {
 	state := &jobspb.Session{
 		Database: s.database.OID, SessionRole: s.settings.SessionRole, GatewayRegion: s.execution.Session.GatewayRegion(),
-		ProcessId: s.pid, ConnectionSettings: map[string]string{},
+		ProcessId: s.pid, ConnectionSettings: map[string]string{}, TemporaryNamespace: s.txn.Schema.Resolver.TemporaryNamespace,
 	}
 	state.Role, state.Settings = s.settings.Export()
 	for _, name := range executor.ConnectionSettingNames {
@@ -43,6 +43,7 @@ func (j jobSessions) newExecutor(ctx context.Context, state *jobspb.Session, cat
 	x := executor.New(&j.engine.node, executor.NewAbsentConnection(errJobHasNoClient, state.ConnectionSettings))
 	x.Context.Ctx, x.OriginRegion = ctx, state.GatewayRegion
 	x.SetDatabase(state.Database)
+	x.Txn.Schema.Resolver.TemporaryNamespace = state.TemporaryNamespace
 	x.Txn.Schema.SetCatalog(catalog)
 	x.Settings.Replace(values, values)
 	return x, nil

@@ -48,6 +48,7 @@ type Session struct {
 	replay    replayLog
 
 	replication replicationState
+	temporary   temporaryState
 
 	// reportedSettings are what the client was last told.
 	reportedSettings  *settings.Values
@@ -100,6 +101,7 @@ func (s *Session) Close() {
 	s.stopTimer()
 	s.txn.Notifications.Listener.Unlisten("")
 	s.replication.close()
+	s.releaseTemporaryNamespace()
 	s.locks.holder.Close()
 	s.engine.releasePID(s.pid)
 }

@@ -60,6 +60,8 @@ func (st *statement) needsOwnTransaction() bool {
 func findUtility(node *pg_query.Node) *utility {
 	if node.GetRefreshMatViewStmt().GetConcurrent() {
 		return newUtility(node, (*Session).runConcurrentRefresh)
+	} else if discard := node.GetDiscardStmt(); discard != nil {
+		return newUtility(discard, (*Session).runDiscard)
 	} else if ddl.GetTag(node) != "" {
 		return newUtility(node, (*Session).runSchemaChange)
 	} else if subscription.GetTag(node) != "" {
@@ -95,8 +97,6 @@ func findUtility(node *pg_query.Node) *utility {
 		return newDescribedUtility(n.FetchStmt, (*Session).runFetch, (*Session).describeFetch)
 	case *pg_query.Node_ClosePortalStmt:
 		return newUtility(n.ClosePortalStmt, (*Session).runClose)
-	case *pg_query.Node_DiscardStmt:
-		return newUtility(n.DiscardStmt, (*Session).runDiscard)
 	case *pg_query.Node_LockStmt:
 		return newUtility(n.LockStmt, (*Session).runLock)
 	case *pg_query.Node_VacuumStmt:
@@ -151,6 +151,7 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	change, err := s.executeWithTriggers(&ddl.Request{
 		Context: s.execution, Environment: environment, Statement: node, SkipsBodyChecks: s.settings.GetText("check_function_bodies") == "off",
 		IsImplicit: s.txn.Request.IsSingleStatement, RunQuery: s.executor.RunInnerQuery, DescribeSession: s.describeSession,
+		ReserveTemporaryNamespace: s.reserveTemporaryNamespace,
 		CheckSetting: func(name, value string) error {
 			return s.settings.CheckStored(s.getAuthority(), name, value)
 		},
@@ -216,6 +217,8 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 	case pg_query.DiscardMode_DISCARD_SEQUENCES:
 		s.txn.Sequences.Discard()
 		s.txn.Request.IsIrreversible = true
+	case pg_query.DiscardMode_DISCARD_TEMP:
+		return outcome, s.discardTemporaryObjects()
 	case pg_query.DiscardMode_DISCARD_ALL:
 		if !s.txn.Request.IsSingleStatement {
 			return outcome, pgerror.New(pgerrcode.ActiveSQLTransaction,
@@ -223,6 +226,7 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 		}
 		s.portals.closeMatching(func(*portal) bool { return true })
 		s.deallocateAll()
+		s.releaseTemporaryNamespace()
 		s.settings.Replace(s.settings.Startup, s.settings.Startup)
 		s.txn.Sequences.Discard()
 		s.lastReadTimestamp = 0

@@ -208,6 +208,7 @@ type Session struct {
 	ProcessId     int32             `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// connection_settings has the read-only settings of the connection, such as in_hot_standby.
 	ConnectionSettings map[string]string `protobuf:"bytes,7,rep,name=connection_settings,json=connectionSettings,proto3" json:"connection_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	TemporaryNamespace string            `protobuf:"bytes,8,opt,name=temporary_namespace,json=temporaryNamespace,proto3" json:"temporary_namespace,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -289,6 +290,13 @@ func (x *Session) GetConnectionSettings() map[string]string {
 		return x.ConnectionSettings
 	}
 	return nil
+}
+
+func (x *Session) GetTemporaryNamespace() string {
+	if x != nil {
+		return x.TemporaryNamespace
+	}
+	return ""
 }
 
 // Choice is a value that a statement generated, such as an OID.
@@ -1724,7 +1732,7 @@ const file_payloads_proto_rawDesc = "" +
 	"\fforeign_keys\x18\b \x03(\rR\vforeignKeys\x12*\n" +
 	"\x11global_fence_time\x18\t \x01(\x03R\x0fglobalFenceTime\x128\n" +
 	"\x18lock_timeout_nanoseconds\x18\n" +
-	" \x01(\x03R\x16lockTimeoutNanoseconds\"\xcb\x03\n" +
+	" \x01(\x03R\x16lockTimeoutNanoseconds\"\xfc\x03\n" +
 	"\aSession\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\rR\bdatabase\x12!\n" +
 	"\fsession_role\x18\x02 \x01(\rR\vsessionRole\x12\x12\n" +
@@ -1733,7 +1741,8 @@ const file_payloads_proto_rawDesc = "" +
 	"\x0egateway_region\x18\x05 \x01(\tR\rgatewayRegion\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x06 \x01(\x05R\tprocessId\x12`\n" +
-	"\x13connection_settings\x18\a \x03(\v2/.regionsql.jobs.Session.ConnectionSettingsEntryR\x12connectionSettings\x1a;\n" +
+	"\x13connection_settings\x18\a \x03(\v2/.regionsql.jobs.Session.ConnectionSettingsEntryR\x12connectionSettings\x12/\n" +
+	"\x13temporary_namespace\x18\b \x01(\tR\x12temporaryNamespace\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +

@@ -60,7 +60,7 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 	if err != nil {
 		return nil, err
 	}
-	editor := omitChanges(catalog).Edit()
+	editor := omitTransientObjects(catalog).Edit()
 	editor.RecordOIDNumbering(files.Catalog.GetOIDNumbering())
 	manifest := &Manifest{Origin: files.Origin, SnapshotTime: hlc.Timestamp(through).Time(), Catalog: editor.Catalog}
 	manifest.Regions = catalog.GetRegions(files.Regions)

@@ -28,7 +28,7 @@ const (
 func (s *Service) PrepareExport(
 	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, excludedRegions []string,
 ) (*Manifest, error) {
-	manifest := &Manifest{SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitChanges(catalog), Origin: Origin{
+	manifest := &Manifest{SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitTransientObjects(catalog), Origin: Origin{
 		Version: s.Version, Cluster: s.Cluster, Regions: catalog.GetRegions(s.Store.InitialRegions()), ExcludedRegions: excludedRegions,
 	}}
 	if err := manifest.readSequences(ctx, txn); err != nil || len(manifest.Sequences) == 0 {
@@ -69,11 +69,15 @@ func (o *Origin) isExcluded(home clusterid.RegionID) bool {
 	return home != clusterid.GlobalHome && slices.Contains(o.ExcludedRegions, o.Regions[home-1])
 }
 
-// omitChanges returns catalog as it would be after the rollback of its online schema changes.
-func omitChanges(catalog *schema.Catalog) *schema.Catalog {
+// omitTransientObjects returns catalog as it would be after the rollback of its online schema changes, and after the
+// end of all sessions.
+func omitTransientObjects(catalog *schema.Catalog) *schema.Catalog {
 	editor := catalog.Edit()
 	for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return relation.Change != nil }) {
 		editor.Put(relation.CloneWithoutChange())
+	}
+	for _, namespace := range catalog.ListTemporaryNamespaces() {
+		editor.RemoveTemporaryNamespace(namespace)
 	}
 	return editor.Catalog
 }

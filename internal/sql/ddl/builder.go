@@ -65,9 +65,9 @@ func (b *tableBuilder) finish() {
 	})
 	if !b.table.HasQuery() {
 		setDefaultDependencies(b.table)
-	} else if slices.ContainsFunc(b.table.Parameters, schema.IsExpiryParameter) {
-		pgerror.Raise(pgerror.Unsupported("row expiry in a materialized view"))
 	}
+	rejectIf((b.table.HasQuery() || b.table.IsTemporary()) && slices.ContainsFunc(b.table.Parameters, schema.IsExpiryParameter),
+		"row expiry in a materialized view or a temporary table")
 	pgerror.Must(b.table.FindExpiry())
 	b.applyRegionFrom()
 	b.checkRegionOfChildren()

@@ -68,6 +68,7 @@ func (s *statement) editCatalog() {
 	s.propagateToPartitions()
 	s.propagateTypeChanges()
 	s.checkNoChangeInProgress()
+	s.checkTemporaryDependencies()
 }
 
 // start runs the statement in txn, either completely or up to saving its schema.Change.

@@ -175,6 +175,7 @@ func (b *tableBuilder) addForeignKey(definition *pg_query.Constraint) {
 	rejectIf(len(definition.FkDelSetCols) > 0, "a column list in ON DELETE SET")
 	parent := b.getTable(b.resolveRelation(definition.Pktable, schema.TableKind).OID)
 	b.requirePrivilege(parent, schema.References)
+	checkReferencePersistence(b.table, parent)
 	rejectIf(parent.PartitionKey != nil || parent == b.table && b.Statement.GetCreateStmt().GetPartspec() != nil,
 		"a foreign key that references a partitioned table")
 	const usage = "referenced in foreign key constraint"

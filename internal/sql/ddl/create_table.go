@@ -5,18 +5,19 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
 
-func checkTableStorage(accessMethod, tablespace string, onCommit pg_query.OnCommitAction) {
+func checkTableStorage(accessMethod, tablespace string) {
 	rejectIf(accessMethod != "" && accessMethod != "heap", `table access method "%s"`, accessMethod)
-	rejectIf(onCommit != pg_query.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT")
 	checkTablespace(tablespace)
 }
 
@@ -25,11 +26,12 @@ func checkTablespace(name string) { rejectIf(name != "" && name != "pg_default",
 func (s *statement) createTable(create *pg_query.CreateStmt) {
 	rejectIf(len(create.InhRelations) > 0 && create.Partbound == nil, "INHERITS")
 	rejectIf(create.OfTypename != nil, "CREATE TABLE OF")
-	checkTableStorage(create.AccessMethod, create.Tablespacename, create.Oncommit)
+	checkTableStorage(create.AccessMethod, create.Tablespacename)
 	created := s.startRelation(create.Relation, schema.TableKind, create.IfNotExists)
 	if created == nil {
 		return
 	}
+	setOnCommit(created, create.Oncommit)
 	b := s.buildTable(created)
 	var parent *schema.Table
 	if create.Partbound != nil {
@@ -79,7 +81,7 @@ func (s *statement) appendResultColumns(relation *schema.Table, columns []exec.C
 func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	into := create.Into
 	rejectIf(create.Query.GetSelectStmt() == nil, "CREATE TABLE AS EXECUTE")
-	checkTableStorage(into.AccessMethod, into.TableSpaceName, into.OnCommit)
+	checkTableStorage(into.AccessMethod, into.TableSpaceName)
 	query := pgerror.Must(plan.Compile(s.Environment, create.Query, nil))
 	rejectIf(len(query.ParameterTypes) > 0, "a parameter in CREATE TABLE AS")
 	pgerror.Raise(plan.CheckPrivileges(s.editor.Catalog, s.user, query))
@@ -88,6 +90,7 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	if created == nil {
 		return
 	}
+	setOnCommit(created, into.OnCommit)
 	b := s.buildTable(created)
 	s.appendResultColumns(created, query.Columns, into.ColNames)
 	b.setParameters(into.Options, nil)
@@ -95,6 +98,14 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	if !into.SkipData {
 		s.runQuery = func() { s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query)) }
 	}
+}
+
+// createTableInto implements SELECT INTO.
+func (s *statement) createTableInto(original *pg_query.Node) {
+	create := &pg_query.CreateTableAsStmt{Query: proto.CloneOf(original)}
+	into := parse.FindIntoClause(create.Query.GetSelectStmt())
+	create.Into, *into = *into, nil
+	s.createTableAs(create)
 }
 
 func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowCount int64) {

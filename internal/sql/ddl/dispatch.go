@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/sql/parse"
 )
 
 // GetTag returns the command tag of node, or "" if this package does not execute it.
@@ -43,6 +45,12 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	switch n := node.Node.(type) {
 	case *pg_query.Node_CreateStmt:
 		return "CREATE TABLE", func() { s.createTable(n.CreateStmt) }
+	case *pg_query.Node_DiscardStmt:
+		return "DISCARD TEMP", func() { s.dropTemporaryRelations() }
+	case *pg_query.Node_SelectStmt:
+		if parse.FindIntoClause(n.SelectStmt) != nil {
+			return "SELECT INTO", func() { s.createTableInto(node) }
+		}
 	case *pg_query.Node_RefreshMatViewStmt:
 		return "REFRESH MATERIALIZED VIEW", func() { s.refreshMaterializedView(n.RefreshMatViewStmt) }
 	case *pg_query.Node_CreateTableAsStmt:

@@ -49,11 +49,11 @@ func (s *statement) createExtension(create *pg_query.CreateExtensionStmt) {
 // resolveExtensionNamespace returns schema.Extension.Namespace for the option SCHEMA, which may be nil.
 func (s *statement) resolveExtensionNamespace(option *pg_query.Node) schema.OID {
 	if option == nil {
-		searched := s.resolver.ListSearchedNamespaces()
-		if len(searched) == 0 {
+		namespace := s.resolver.FindDefaultNamespace()
+		if namespace == nil {
 			fail(pgerrcode.InvalidSchemaName, "no schema has been selected to create in")
 		}
-		return searched[0].OID
+		return namespace.OID
 	} else if formatArgument(option) == "pg_catalog" {
 		return 0
 	}

@@ -107,6 +107,17 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	}
 }
 
+// getDefaultHome returns the primary region, or for a temporary table that of its session.
+func (b *tableBuilder) getDefaultHome() string {
+	if b.table.IsTemporary() {
+		region := b.Context.Session.GatewayRegion()
+		if _, exists := schema.FindRegion(b.Environment.Regions, region); exists {
+			return region
+		}
+	}
+	return b.Environment.Regions[clusterid.PrimaryRegion-1]
+}
+
 func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality {
 	if kind == schema.Global {
 		if parseBoolean("read_lease", b.getParameter("read_lease", "on")) {
@@ -123,7 +134,7 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 	locality := schema.Locality{Kind: kind, Partition: kvkey.Partition{Class: uint8(replicaCount)}}
 	regions := b.Environment.Regions
 	if kind == schema.Regional {
-		region := b.getParameter("home_region", regions[clusterid.PrimaryRegion-1])
+		region := b.getParameter("home_region", b.getDefaultHome())
 		home, exists := schema.FindRegion(regions, region)
 		if !exists {
 			pgerror.Raise(table.NewUnknownRegionError(region, regions))

@@ -94,6 +94,10 @@ type Request struct {
 	CheckSetting func(name, value string) error
 	// CheckSettingReset returns 42501 if the user may not remove the stored setting name.
 	CheckSettingReset func(name string) error
+	// ReserveTemporaryNamespace returns the name of the session's temporary namespace.
+	ReserveTemporaryNamespace func() (string, error)
+	// IsCommitAction limits DISCARD TEMP to the tables with ON COMMIT DROP.
+	IsCommitAction bool
 	// UseQueryTables takes the table locks of a query within the statement.
 	UseQueryTables func(query *exec.Statement) error
 	// RunQuery runs such a query as a nested statement, and calls visit for each row.

@@ -33,12 +33,13 @@ func getMaterialization(skipsData bool) schema.Materialization {
 func (s *statement) createMaterializedView(create *pg_query.CreateTableAsStmt) {
 	into := create.Into
 	rejectIf(into.Rel.Relpersistence == "u", "an unlogged materialized view")
-	checkTableStorage(into.AccessMethod, into.TableSpaceName, into.OnCommit)
+	checkTableStorage(into.AccessMethod, into.TableSpaceName)
 	stored, query := s.bindViewQuery(create.Query)
 	view := s.startRelation(into.Rel, schema.TableKind, create.IfNotExists)
 	if view == nil {
 		return
 	}
+	rejectIf(view.IsTemporary(), "a temporary materialized view")
 	b := s.buildTable(view)
 	view.Materialization = getMaterialization(into.SkipData)
 	s.appendResultColumns(view, query.Columns, into.ColNames)

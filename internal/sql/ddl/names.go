@@ -28,7 +28,7 @@ func (s *statement) resolveRelation(name *pg_query.RangeVar, kind schema.Kind) *
 	if schema.IsSystemNamespace(name.Schemaname) {
 		fail(pgerrcode.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
-	if name.Schemaname != "" {
+	if name.Schemaname != "" && s.resolver.FindNamespace(name.Schemaname) == nil {
 		pgerror.Must(s.resolver.ResolveNamespace(name.Schemaname))
 	}
 	relation := pgerror.Must(s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname))
@@ -109,16 +109,18 @@ func (s *statement) requireCreate(relation *schema.Table) *schema.Table {
 	return relation
 }
 
-// resolveCreationNamespace returns the namespace name, or the first of the search path if name is empty.
+// resolveCreationNamespace returns the permanent namespace name, or the first of the search path if name is empty.
 func (s *statement) resolveCreationNamespace(name string) (namespace *schema.Namespace) {
 	if schema.IsSystemNamespace(name) {
 		fail(pgerrcode.InsufficientPrivilege, "permission denied for schema %s", name)
 	}
+	// EditTemporaryRoutines adds a namespace that is called pg_temp.
+	namespace = s.editor.FindNamespace(s.resolver.Database, name)
+	rejectIf(namespace == nil && name == schema.TemporaryNamespaceName || namespace != nil && namespace.IsTemporary(),
+		"this use of a temporary schema")
 	if name != "" {
 		namespace = pgerror.Must(s.resolver.ResolveNamespace(name))
-	} else if searched := s.resolver.ListSearchedNamespaces(); len(searched) > 0 {
-		namespace = searched[0]
-	} else {
+	} else if namespace = s.resolver.FindDefaultNamespace(); namespace == nil {
 		fail(pgerrcode.InvalidSchemaName, "no schema has been selected to create in")
 	}
 	s.requirePrivilege(namespace, schema.Create)
@@ -146,9 +148,9 @@ func failDuplicateRelation(name string) {
 
 // startRelation returns the descriptor of a new relation, or nil if ifNotExists applies.
 func (s *statement) startRelation(name *pg_query.RangeVar, kind schema.Kind, ifNotExists bool) *schema.Table {
-	rejectIf(name.Relpersistence == "t" || name.Schemaname == "pg_temp", "a temporary %s", kind)
 	rejectIf(name.Catalogname != "" && name.Catalogname != s.Environment.Database, "a cross-database reference")
-	namespace := s.resolveCreationNamespace(name.Schemaname)
+	namespace := s.resolveRelationNamespace(name)
+	rejectIf(namespace.IsTemporary() && kind == schema.CompositeKind, "a temporary type")
 	if s.skipOn(ifNotExists, duplicateCodes, func() { s.requireUnusedName(namespace.OID, name.Relname) }) {
 		return nil
 	}
@@ -159,6 +161,9 @@ func (s *statement) newRelation(namespace schema.OID, name string, kind schema.K
 	relation := &schema.Table{
 		Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: owner}, Namespace: namespace,
 		Kind: kind, NextColumnID: 1,
+	}
+	if s.editor.GetNamespace(namespace).IsTemporary() {
+		relation.OnCommit = schema.PreserveRows
 	}
 	s.applyDefaultGrants(relation)
 	return relation

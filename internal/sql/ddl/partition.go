@@ -100,6 +100,10 @@ func (s *statement) storeBoundValue(node *pg_query.Node, t types.Type, isRange b
 // addPartition returns the bound of a new partition of parent, and makes parent list it.
 func (s *statement) addPartition(parent, partition *schema.Table, specification *pg_query.PartitionBoundSpec) *schema.PartitionBound {
 	key, bound := parent.PartitionKey, &schema.PartitionBound{Parent: parent.OID, IsDefault: specification.IsDefault}
+	if partition.IsTemporary() != parent.IsTemporary() {
+		fail(pgerrcode.WrongObjectType, `cannot create a %s relation as partition of %s relation "%s"`,
+			describePersistence(partition), describePersistence(parent), parent.Name)
+	}
 	if strategy := map[bool]string{false: "list", true: "range"}[key.IsRange]; !bound.IsDefault && specification.Strategy != strategy[:1] {
 		fail(pgerrcode.InvalidTableDefinition, "invalid bound specification for a %s partition", strategy)
 	} else if len(key.Partitions) == maxPartitionCount {

@@ -125,8 +125,8 @@ func (s *statement) alterPublication(alter *pg_query.AlterPublicationStmt) {
 
 func (s *statement) resolvePublishedNamespace(object *pg_query.PublicationObjSpec) *schema.Namespace {
 	if object.Pubobjtype == pg_query.PublicationObjSpecType_PUBLICATIONOBJ_TABLES_IN_CUR_SCHEMA {
-		if searched := s.resolver.ListSearchedNamespaces(); len(searched) > 0 {
-			return searched[0]
+		if namespace := s.resolver.FindDefaultNamespace(); namespace != nil {
+			return namespace
 		}
 		fail(pgerrcode.InvalidSchemaName, "no schema has been selected for CURRENT_SCHEMA")
 	} else if schema.IsSystemNamespace(object.Name) {
@@ -166,7 +166,7 @@ func (s *statement) addPublishedObjects(publication *schema.Publication, objects
 
 func (s *statement) addPublishedTable(publication *schema.Publication, object *pg_query.PublicationTable, isAdded map[schema.OID]bool) {
 	member := s.resolveOwnedRelation(object.Relation, anyKind)
-	if member.GetSQLKind() != schema.TableKind {
+	if !member.IsPublishable() {
 		fail(pgerrcode.InvalidParameterValue, `cannot add relation "%s" to publication`, member.Name)
 	}
 	rejectIf(member.PartitionKey != nil, "a partitioned table in a publication, instead of its partitions or its schema,")

@@ -167,6 +167,7 @@ func (s *statement) setNamespace(alter *pg_query.AlterObjectSchemaStmt) {
 	if relation.Sequence != nil && relation.Sequence.OwnerTable != 0 {
 		fail(pgerrcode.FeatureNotSupported, "cannot move an owned sequence into another schema")
 	}
+	rejectIf(relation.IsTemporary(), "moving a temporary %s to another schema", relation.Kind)
 	namespace := s.resolveCreationNamespace(alter.Newschema)
 	if namespace.OID == relation.Namespace {
 		return

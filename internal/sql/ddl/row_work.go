@@ -39,7 +39,7 @@ type rowPass struct {
 // planRowWork compares the new descriptor with the original.
 func (b *tableBuilder) planRowWork() {
 	old, target := b.original, b.table
-	work := &rowWork{isOnline: !b.needsOneTransaction}
+	work := &rowWork{isOnline: !b.needsOneTransaction && !b.table.IsTemporary()}
 	work.WritesRows = len(b.change.Fill) > 0 ||
 		slices.ContainsFunc(target.Indexes, func(index schema.Index) bool { return !old.HasStorage(index.StorageID) })
 	work.NeedsBackfill = work.WritesRows ||

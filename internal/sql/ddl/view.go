@@ -24,9 +24,15 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 	rejectIf(len(create.Options) > 0, "a view option")
 	stored, query := s.bindViewQuery(create.Query)
 	var view *schema.Table
-	replaced := s.editor.FindTable(s.resolveCreationNamespace(create.View.Schemaname).OID, create.View.Relname)
+	name := proto.CloneOf(create.View)
+	readsTemporary := slices.ContainsFunc(query.Accesses, func(access exec.Access) bool { return access.Table.IsTemporary() })
+	if readsTemporary && name.Relpersistence != temporaryPersistence {
+		name.Relpersistence = temporaryPersistence
+		s.addNotice(pgerrcode.SuccessfulCompletion, `view "%s" will be a temporary view`, name.Relname)
+	}
+	replaced := s.editor.FindTable(s.resolveRelationNamespace(name).OID, name.Relname)
 	if !create.Replace || replaced == nil {
-		view = s.startRelation(create.View, schema.ViewKind, false)
+		view = s.startRelation(name, schema.ViewKind, false)
 	} else {
 		view = schema.Clone(requireOwner(s, replaced))
 		if view.Kind != schema.ViewKind {

@@ -57,6 +57,17 @@ func ReplaceRows(
 	return err
 }
 
+// DeleteAllRows empties target like ReplaceRows.
+func DeleteAllRows(environment *plan.Environment, c *exec.Context, target *schema.Table) error {
+	scope := plan.NewScope(environment)
+	compiled, err := getWriter(scope, target)
+	if err != nil {
+		return err
+	}
+	w := new(rowWriter).attach(compiled.getBatch(scope.NewState(c)))
+	return w.endMutation(w.visitAllRows(w.deleteStoredRow))
+}
+
 func (r *replacement) computeDigest(values []types.Value) rowDigest {
 	r.encodedBytes = r.encodedBytes[:0]
 	for i, ordinal := range r.ordinals {

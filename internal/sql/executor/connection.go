@@ -31,6 +31,8 @@ type Connection interface {
 	RunUtility(statement *Statement, variables plan.Variables) (UtilityResult, error)
 	// EndTransaction commits or rolls back in the middle of a request.
 	EndTransaction(commits bool) error
+	// CommitWithActions is sqltxn.Transaction.CommitTxn, after the ON COMMIT actions of the temporary tables.
+	CommitWithActions() error
 }
 
 // NewAbsentConnection returns the Connection of an executor without a client, whose transactions are single
@@ -76,6 +78,7 @@ func (c absentConnection) ReleaseAdvisoryLock(context.Context, builtin.AdvisoryL
 }
 
 func (c absentConnection) WriteRoutineNotice(string, *pgerror.Error) error { return c.err }
+func (c absentConnection) CommitWithActions() error                        { return c.err }
 func (c absentConnection) EndTransaction(bool) error                       { return c.err }
 
 func (c absentConnection) RunUtility(*Statement, plan.Variables) (UtilityResult, error) {

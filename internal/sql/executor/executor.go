@@ -69,6 +69,8 @@ type Executor struct {
 	// OriginRegion, unless empty, is the region of the gateway on whose behalf another node runs the statements.
 	OriginRegion string
 	Call         Call
+	// IsRestricted is set while code of a relation's owner runs for another user, whose session it must not change.
+	IsRestricted bool
 
 	node       *Node
 	connection Connection
@@ -153,8 +155,15 @@ func (x *Executor) RunDeferredWork(modes exec.ConstraintModes) error {
 func (x *Executor) CommitTxn() error {
 	if err := x.RunDeferredWork(noDeferral); err != nil {
 		return err
+	} else if x.UsesTemporaryNamespace() {
+		return x.connection.CommitWithActions()
 	}
 	return x.Txn.CommitTxn()
+}
+
+// UsesTemporaryNamespace reports whether the session may have temporary relations.
+func (x *Executor) UsesTemporaryNamespace() bool {
+	return x.Txn.Schema.Resolver.TemporaryNamespace != ""
 }
 
 // ConvertPanic returns the error for value, which the statement with fingerprint has panicked with. The transaction

@@ -74,7 +74,11 @@ func (f *functionSession) SearchPath() (names []string) {
 		if name == "$user" {
 			name = f.CurrentUser()
 		}
-		isUsable := isSystem || slices.Contains(searched, view.Catalog.FindNamespace(view.Resolver.Database, name))
+		namespace := view.Resolver.FindNamespace(name)
+		if namespace != nil {
+			name = namespace.Name
+		}
+		isUsable := isSystem || slices.Contains(searched, namespace)
 		if isUsable && !slices.Contains(names, name) {
 			names = append(names, name)
 		}

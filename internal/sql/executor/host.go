@@ -33,7 +33,10 @@ func (h planHost) SetActingUser(user schema.OID) (previous schema.OID) {
 
 func (h planHost) RestrictTo(user schema.OID) (restore func()) {
 	previous, values, committed := h.SetActingUser(user), h.Settings.Values, h.Settings.Committed
+	wasRestricted := h.IsRestricted
+	h.IsRestricted = true
 	return func() {
+		h.IsRestricted = wasRestricted
 		h.Settings.Replace(values, committed)
 		h.SetActingUser(previous)
 	}

@@ -16,7 +16,7 @@ type Binder func() (*Plan, []types.Value, error)
 
 // GetStaleness returns the staleness that the hint of st, or the setting max_staleness, allows a plan with effects.
 func (x *Executor) GetStaleness(st *Statement, effects Effects) time.Duration {
-	if effects.Has(NeedsFreshReads) {
+	if effects.Has(NeedsFreshReads) || x.UsesTemporaryNamespace() { // An older schema may lack a temporary table.
 		return 0
 	} else if st.MaxStaleness != "" {
 		return st.StalenessBound
@@ -72,7 +72,7 @@ func (x *Executor) CanForward(plan *Plan, literalEnv *types.Env) bool {
 		literalEnv.IsDayFirst != x.Context.IsDayFirst || literalEnv.Location != x.Context.Location) {
 		return false
 	}
-	return plan.Effects.Has(IsForwardable) && x.Settings.TemporaryRoutines == nil
+	return plan.Effects.Has(IsForwardable) && x.Settings.TemporaryRoutines == nil && !x.UsesTemporaryNamespace()
 }
 
 // preparePlan checks that plan may run, takes its table locks, and returns the member of its family for values.

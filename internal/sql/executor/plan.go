@@ -28,8 +28,9 @@ type planKey struct {
 	roundsFloats   bool
 	isDayFirst     bool
 	// location matters only to a plan with DependsOnTimeZone.
-	location          *time.Location
-	temporaryRoutines *schema.TemporaryRoutines
+	location           *time.Location
+	temporaryRoutines  *schema.TemporaryRoutines
+	temporaryNamespace string
 }
 
 // Plan is a compiled Statement. All executors with the same planKey share it.
@@ -67,7 +68,7 @@ func (x *Executor) getPlanKey(literalEnv *types.Env) planKey {
 	view, env := &x.Txn.Schema, cmp.Or(literalEnv, &x.Context.Env)
 	return planKey{
 		view.Catalog.Version, view.Resolver.Database, x.Settings.GetUser(), x.Settings.SearchPathText, x.roundsFloats(),
-		env.IsDayFirst, env.Location, x.Settings.TemporaryRoutines,
+		env.IsDayFirst, env.Location, x.Settings.TemporaryRoutines, view.Resolver.TemporaryNamespace,
 	}
 }
 
@@ -82,7 +83,7 @@ func (x *Executor) roundsFloats() bool { return x.Settings.FloatDigitsDropped > 
 func (x *Executor) NewEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
 		Ctx: x.Context.Ctx, Catalog: x.Txn.Schema.Catalog, Database: x.Context.Session.CurrentDatabase(),
-		User: x.Settings.GetUser(), SearchPath: x.Settings.SearchPath,
+		User: x.Settings.GetUser(), SearchPath: x.Settings.SearchPath, TemporaryNamespace: x.Txn.Schema.Resolver.TemporaryNamespace,
 		Regions: x.Context.Regions, Source: source, CompileMutation: dml.Compile,
 		FindVirtualTable: pgcatalog.NewVirtualTableFinder(x.Txn.Schema.Catalog),
 		IsDayFirst:       x.Context.IsDayFirst,

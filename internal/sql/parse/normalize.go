@@ -177,7 +177,9 @@ type operandFinder map[int]bool
 func (f operandFinder) visitStatement(node *pg_query.Node) {
 	switch n := node.GetNode().(type) {
 	case *pg_query.Node_SelectStmt:
-		f.visitSelect(n.SelectStmt)
+		if FindIntoClause(n.SelectStmt) == nil {
+			f.visitSelect(n.SelectStmt)
+		}
 	case *pg_query.Node_InsertStmt:
 		f.visitSources(n.InsertStmt.WithClause.GetCtes()...)
 		f.visitStatement(n.InsertStmt.SelectStmt)

@@ -62,3 +62,14 @@ func measureDepth(root proto.Message) int {
 	})
 	return childDepth + 1
 }
+
+// FindIntoClause returns the field that has the INTO clause of query, or nil if it has none.
+func FindIntoClause(query *pg_query.SelectStmt) **pg_query.IntoClause {
+	for query.Larg != nil {
+		query = query.Larg
+	}
+	if query.IntoClause == nil {
+		return nil
+	}
+	return &query.IntoClause
+}

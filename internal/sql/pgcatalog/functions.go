@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ func init() {
 	defineCommentFunctions()
 	defineHelperFunctions()
 	definePartitionFunctions()
+	defineTemporarySchemaFunctions()
 	defineAbsentObjectFunctions()
 }
 
@@ -202,6 +204,16 @@ func defineHelperFunctions() {
 		})
 }
 
+func defineTemporarySchemaFunctions() {
+	builtin.Define("pg_is_other_temp_schema(oid) bool stable", func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+		s := getUnrecordedSnapshot(c)
+		return types.NewBool(s.IsOfOtherSession(s.Catalog.GetNamespace(schema.OID(arguments[0].Int())))), nil
+	})
+	builtin.Define("pg_my_temp_schema() oid stable", func(c *builtin.Context, _ []types.Value) (types.Value, error) {
+		return toValue(cmp.Or(getUnrecordedSnapshot(c).FindNamespace(schema.TemporaryNamespaceName), &schema.Namespace{}).OID), nil
+	})
+}
+
 // defineAbsentObjectFunctions defines what clients call about features that this database lacks.
 // NULL is PostgreSQL's answer for an object that does not exist.
 func defineAbsentObjectFunctions() {
@@ -214,8 +226,6 @@ func defineAbsentObjectFunctions() {
 	} {
 		builtin.Define(signature, builtin.ReturnConstant(types.Null))
 	}
-	builtin.Define("pg_is_other_temp_schema(oid) bool", builtin.ReturnConstant(types.False))
-	builtin.Define("pg_my_temp_schema() oid", builtin.ReturnConstant(types.NewInt(0)))
 	builtin.Define("pg_collation_is_visible(oid) bool", builtin.ReturnConstant(types.True))
 	builtin.Define("pg_tablespace_location(oid) text", builtin.ReturnConstant(types.NewString("")))
 }

@@ -18,7 +18,7 @@ func formatYesOrNo(condition bool) string { return chooseValue(condition, "YES",
 // listAccessibleTables returns the relations of the given kinds on which the user has a privilege.
 func (s snapshot) listAccessibleTables(kinds ...schema.Kind) []*schema.Table {
 	return slices.DeleteFunc(s.listTables(), func(table *schema.Table) bool {
-		return !slices.Contains(kinds, table.GetSQLKind()) ||
+		return !slices.Contains(kinds, table.GetSQLKind()) || s.IsOfOtherSession(s.Catalog.GetNamespace(table.Namespace)) ||
 			!s.Catalog.HasPrivilege(s.User, table, schema.GetAllPrivileges(table))
 	})
 }
@@ -41,7 +41,7 @@ func addStandardSchemata(s *rowSet) {
 		addSchema(name, schema.RootRoleOID)
 	}
 	for _, namespace := range s.Catalog.ListNamespaces(s.Database) {
-		if s.Catalog.HasPrivilege(s.User, namespace, schema.Usage|schema.Create) {
+		if s.Catalog.HasPrivilege(s.User, namespace, schema.Usage|schema.Create) && !s.IsOfOtherSession(namespace) {
 			addSchema(namespace.Name, namespace.Owner)
 		}
 	}
@@ -50,7 +50,7 @@ func addStandardSchemata(s *rowSet) {
 func addStandardTables(s *rowSet) {
 	for _, table := range s.listAccessibleTables(schema.TableKind, schema.ViewKind) {
 		isTable := table.Kind == schema.TableKind
-		s.addTableRow(table, "table_type", chooseValue(isTable, "BASE TABLE", "VIEW"),
+		s.addTableRow(table, "table_type", chooseValue(table.IsTemporary(), "LOCAL TEMPORARY", chooseValue(isTable, "BASE TABLE", "VIEW")),
 			"is_insertable_into", formatYesOrNo(isTable))
 	}
 }

@@ -19,7 +19,7 @@ func init() {
 	})
 	defineInquiry("pg_relation_is_publishable(regclass) bool", func(s snapshot, arguments []types.Value) any {
 		table := s.Catalog.GetTable(getOID(arguments[0]))
-		return table != nil && table.GetSQLKind() == schema.TableKind
+		return table != nil && table.IsPublishable()
 	})
 }
 

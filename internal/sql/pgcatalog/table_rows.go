@@ -25,8 +25,8 @@ func addClasses(s *rowSet) {
 		}
 	}
 	for _, table := range tables {
-		indexes := listVisibleIndexes(table)
-		class := s.add("oid", table.OID, "relname", table.Name, "relnamespace", table.Namespace,
+		indexes, persistence := listVisibleIndexes(table), chooseValue(table.IsTemporary(), "t", "p")
+		class := s.add("oid", table.OID, "relpersistence", persistence, "relname", table.Name, "relnamespace", table.Namespace,
 			"relowner", table.Owner, "relkind", table.GetSQLKind(), "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
 			"relhasrules", table.HasQuery(), "relispopulated", table.Materialization != schema.Unpopulated,
@@ -42,7 +42,7 @@ func addClasses(s *rowSet) {
 		for _, index := range indexes {
 			s.add("oid", index.OID, "relname", index.Name, "relnamespace", table.Namespace, "relowner", table.Owner,
 				"relkind", chooseValue(table.PartitionKey != nil, "I", "i"), "relispartition", index.Inherited != 0,
-				"relam", chooseValue(index.IsInverted, ginMethodOID, btreeMethodOID),
+				"relpersistence", persistence, "relam", chooseValue(index.IsInverted, ginMethodOID, btreeMethodOID),
 				"relnatts", len(index.Columns)+len(index.Include))
 		}
 	}

@@ -47,7 +47,9 @@ type Environment struct {
 	Database   string
 	User       schema.OID
 	SearchPath []string
-	Regions    []string
+	// TemporaryNamespace is that of schema.Resolver.
+	TemporaryNamespace string
+	Regions            []string
 	// RoundsFloats is set if extra_float_digits is below 1.
 	RoundsFloats bool
 	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors and conflict targets.
@@ -92,7 +94,8 @@ type Environment struct {
 
 // NewResolver returns the resolver of stored relations.
 func (e *Environment) NewResolver() *schema.Resolver {
-	resolver := &schema.Resolver{Catalog: e.Catalog, User: e.User, SearchPath: e.SearchPath, Temporary: e.TemporaryRoutines}
+	resolver := &schema.Resolver{Catalog: e.Catalog, User: e.User, SearchPath: e.SearchPath, Temporary: e.TemporaryRoutines,
+		TemporaryNamespace: e.TemporaryNamespace, AllowsOtherSessions: e.IsStored}
 	if database := e.Catalog.FindDatabase(e.Database); database != nil {
 		resolver.Database = database.OID
 	}

@@ -106,7 +106,7 @@ func (s *Scope) bindTypedQuery(statement *pg_query.SelectStmt) *query {
 // bindQuery binds statement as a query within s.
 func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 	if statement.IntoClause != nil {
-		pgerror.Raise(pgerror.Unsupported("SELECT INTO"))
+		pgerror.Raise(pgerror.Unsupported("SELECT INTO within another statement"))
 	}
 	s.checkCancellation()
 	s.nesting.descend(1)

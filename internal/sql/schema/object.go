@@ -79,6 +79,8 @@ func (d *Database) FindExtension(name string) *Extension {
 type Namespace struct {
 	Object
 	Database OID
+	// ProcessID, unless zero, is that of the session whose temporary relations the namespace has.
+	ProcessID int32 `json:",omitempty" version:"5"`
 }
 
 // IsSystemNamespace reports whether name belongs to a virtual schema.

@@ -53,7 +53,7 @@ func (p *Publication) HasNamespace(namespace OID) bool {
 // FindEntry returns what p publishes of a table of its database.
 func (p *Publication) FindEntry(table *Table) (entry PublicationEntry, isPublished bool) {
 	index := table.FindPublicationEntry(p.OID)
-	if isWhole := p.HasAllTables || p.HasNamespace(table.Namespace); table.GetSQLKind() != TableKind || table.PartitionKey != nil || !isWhole && index < 0 {
+	if isWhole := p.HasAllTables || p.HasNamespace(table.Namespace); !table.IsPublishable() || table.PartitionKey != nil || !isWhole && index < 0 {
 		return entry, false
 	} else if !isWhole {
 		entry = table.Publications[index]
@@ -192,3 +192,6 @@ func DecodeCatalog(rows map[string]kvrow.Row, previous *Catalog) (*Catalog, erro
 	}
 	return catalog, nil
 }
+
+// IsPublishable reports whether t is a permanent table. Change feeds omit all other relations.
+func (t *Table) IsPublishable() bool { return t.GetSQLKind() == TableKind && !t.IsTemporary() }

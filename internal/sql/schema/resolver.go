@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -16,6 +18,10 @@ type Resolver struct {
 	SearchPath []string
 	// Temporary may be nil.
 	Temporary *TemporaryRoutines
+	// TemporaryNamespace is the name that the session has reserved, or empty. That namespace may not exist.
+	TemporaryNamespace string
+	// AllowsOtherSessions lets stored text name the temporary relations of any session.
+	AllowsOtherSessions bool
 	// Used, unless nil, records what functions and virtual tables read in Catalog during execution.
 	Used *UsedObjects
 }
@@ -32,15 +38,20 @@ func (r *Resolver) RecordUse(oid OID) {
 	}
 }
 
-// ListSearchedNamespaces returns the namespaces of SearchPath that exist and that User may use.
+// ListSearchedNamespaces returns the namespaces of SearchPath that exist and that User may use. That of the session
+// comes first, unless SearchPath has pg_temp.
 func (r *Resolver) ListSearchedNamespaces() []*Namespace {
 	var namespaces []*Namespace
-	for _, name := range r.SearchPath {
+	path := r.SearchPath
+	if r.TemporaryNamespace != "" && !slices.Contains(path, TemporaryNamespaceName) {
+		path = slices.Concat([]string{TemporaryNamespaceName}, path)
+	}
+	for _, name := range path {
 		if user := r.Catalog.GetRole(r.User); name == "$user" && user != nil {
 			name = user.Name
 		}
-		namespace := r.Catalog.FindNamespace(r.Database, name)
-		if namespace != nil && r.Catalog.HasPrivilege(r.User, namespace, Usage) {
+		namespace := r.FindNamespace(name)
+		if namespace != nil && !r.IsOfOtherSession(namespace) && r.Catalog.HasPrivilege(r.User, namespace, Usage) {
 			namespaces = append(namespaces, namespace)
 		}
 	}
@@ -66,7 +77,7 @@ func (r *Resolver) ResolveRelation(databaseName, namespaceName, name string) (*T
 	var namespaces []*Namespace
 	if namespaceName == "" {
 		namespaces = r.ListSearchedNamespaces()
-	} else if namespace := r.Catalog.FindNamespace(r.Database, namespaceName); namespace != nil {
+	} else if namespace := r.FindNamespace(namespaceName); namespace != nil {
 		if err := r.Catalog.CheckPrivilege(r.User, namespace, Usage); err != nil {
 			return nil, nil, err
 		}
@@ -94,6 +105,9 @@ func (r *Resolver) ResolveTable(databaseName, namespaceName, name string) (*Tabl
 	}
 	if table != nil && table.Kind == CompositeKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `"%s" is a composite type`, name)
+	}
+	if table != nil && table.IsTemporary() && !r.AllowsOtherSessions && r.IsOfOtherSession(r.Catalog.GetNamespace(table.Namespace)) {
+		return nil, pgerror.New(pgerrcode.FeatureNotSupported, "cannot access temporary tables of other sessions")
 	}
 	return table, err
 }

@@ -64,7 +64,8 @@ type Table struct {
 	Query    string    `json:",omitempty"`
 	Sequence *Sequence `json:",omitempty"`
 	// Materialization is set if the relation is a table that stores the result of Query.
-	Materialization Materialization `json:",omitempty" since:"5"`
+	Materialization Materialization `json:",omitempty" version:"5"`
+	OnCommit        OnCommit        `json:",omitempty" version:"5"`
 	// Change is the online schema change in progress. Readers ignore it.
 	Change *Change `json:",omitempty"`
 	// Publications lists those that name the table.

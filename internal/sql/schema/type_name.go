@@ -92,7 +92,7 @@ func (r *Resolver) FindType(namespaceName, name string) (types.Type, bool) {
 				return t, true
 			}
 		}
-	} else if namespace := r.Catalog.FindNamespace(r.Database, namespaceName); namespace != nil {
+	} else if namespace := r.FindNamespace(namespaceName); namespace != nil {
 		return r.Catalog.findType(namespace.OID, name)
 	}
 	return types.Type{}, false

@@ -39,6 +39,9 @@ func (u *UsedObjects) Add(oid OID) {
 	}
 }
 
+// Contains reports whether Add has recorded oid.
+func (u *UsedObjects) Contains(oid OID) bool { return slices.Contains(u.oids, oid) }
+
 // AddAll records a use that any schema change may affect, such as a backup.
 func (u *UsedObjects) AddAll() { u.includesAll = true }
 

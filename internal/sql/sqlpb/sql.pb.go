@@ -101,11 +101,13 @@ func (x *Signal) GetIsSuperuser() bool {
 
 // DatabaseSessions is both the request and the response of MethodListSessions.
 type DatabaseSessions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Database      uint32                 `protobuf:"varint,1,opt,name=database,proto3" json:"database,omitempty"`
-	Pids          []int32                `protobuf:"varint,2,rep,packed,name=pids,proto3" json:"pids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Database uint32                 `protobuf:"varint,1,opt,name=database,proto3" json:"database,omitempty"`
+	Pids     []int32                `protobuf:"varint,2,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	// temporary_namespaces has the names that the sessions of all databases have reserved.
+	TemporaryNamespaces []string `protobuf:"bytes,3,rep,name=temporary_namespaces,json=temporaryNamespaces,proto3" json:"temporary_namespaces,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DatabaseSessions) Reset() {
@@ -148,6 +150,13 @@ func (x *DatabaseSessions) GetDatabase() uint32 {
 func (x *DatabaseSessions) GetPids() []int32 {
 	if x != nil {
 		return x.Pids
+	}
+	return nil
+}
+
+func (x *DatabaseSessions) GetTemporaryNamespaces() []string {
+	if x != nil {
+		return x.TemporaryNamespaces
 	}
 	return nil
 }
@@ -210,10 +219,11 @@ const file_sql_proto_rawDesc = "" +
 	"\n" +
 	"cancel_key\x18\x03 \x01(\fR\tcancelKey\x12\x14\n" +
 	"\x05roles\x18\x04 \x03(\rR\x05roles\x12!\n" +
-	"\fis_superuser\x18\x05 \x01(\bR\visSuperuser\"B\n" +
+	"\fis_superuser\x18\x05 \x01(\bR\visSuperuser\"u\n" +
 	"\x10DatabaseSessions\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\rR\bdatabase\x12\x12\n" +
-	"\x04pids\x18\x02 \x03(\x05R\x04pids\"&\n" +
+	"\x04pids\x18\x02 \x03(\x05R\x04pids\x121\n" +
+	"\x14temporary_namespaces\x18\x03 \x03(\tR\x13temporaryNamespaces\"&\n" +
 	"\x0eAnalyzeRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05tableB\x1eZ\x1cregionsql/internal/sql/sqlpbb\x06proto3"
 

@@ -50,6 +50,9 @@ type schemaChanges struct {
 // HasOwnChanges reports whether the transaction has changed the schema.
 func (s *Schema) HasOwnChanges() bool { return s.hasSavedChanges || !s.pendingChanges.IsEmpty() }
 
+// HasUsed reports whether a statement of the kv.Txn has used the relation oid.
+func (s *Schema) HasUsed(oid schema.OID) bool { return s.used.Contains(oid) }
+
 // SetCatalog makes catalog the schema of all expressions, without any check.
 func (s *Schema) SetCatalog(catalog *schema.Catalog) {
 	s.Catalog, s.Resolver.Catalog = catalog, catalog

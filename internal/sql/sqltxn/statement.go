@@ -34,6 +34,9 @@ func (t *Transaction) GetStatementOptions() kv.StatementOptions { return t.state
 // IsStatementStale reports whether the latest BeginStatement had a staleness bound.
 func (t *Transaction) IsStatementStale() bool { return t.statementOptions.MaxStaleness > 0 }
 
+// MayHaveWritten reports whether the transaction has a kv.Txn, and has begun a statement with MayWrite.
+func (t *Transaction) MayHaveWritten() bool { return t.HasSnapshot() && t.writeCount > 0 }
+
 // BeginStatement starts a statement that uses data, and reads the schema. A nested statement is a part of the
 // outermost one, and keeps its schema.
 func (t *Transaction) BeginStatement(start StatementStart) error {

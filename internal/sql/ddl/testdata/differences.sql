@@ -3,8 +3,6 @@ CREATE TABLE t (id int PRIMARY KEY, list int[]);
 --> CREATE TABLE
 CREATE VIEW v AS SELECT id FROM t;
 --> CREATE VIEW
-CREATE TEMPORARY TABLE bad ();
---> ERROR 0A000: a temporary table is not supported
 CREATE TABLE bad (id int) PARTITION BY HASH (id);
 --> ERROR 0A000: hash partitioning is not supported
 CREATE TABLE bad () INHERITS (t);
