@@ -101,7 +101,7 @@ func (s *Session) Close() {
 	s.stopTimer()
 	s.txn.Notifications.Listener.Unlisten("")
 	s.replication.close()
-	s.releaseTemporaryNamespace()
+	s.releaseTemporaryNamespace(true)
 	s.locks.holder.Close()
 	s.engine.releasePID(s.pid)
 }

@@ -43,10 +43,19 @@ func (s *Session) reserveTemporaryNamespace() (string, error) {
 	return resolver.TemporaryNamespace, nil
 }
 
-// releaseTemporaryNamespace leaves the session's temporary relations to the node's cleanup.
-func (s *Session) releaseTemporaryNamespace() {
+// dropTemporaryNamespace runs for DISCARD ALL, which no rollback undoes. After an error the node's cleanup takes over.
+func (s *Session) dropTemporaryNamespace() error {
+	if !s.executor.UsesTemporaryNamespace() {
+		return nil
+	}
+	err := s.engine.schemaChanges.DropTemporaryNamespaces(s.execution.Ctx, s.txn.Schema.Resolver.TemporaryNamespace)
+	s.releaseTemporaryNamespace(err != nil)
+	return err
+}
+
+func (s *Session) releaseTemporaryNamespace(needsCleanup bool) {
 	if resolver := &s.txn.Schema.Resolver; resolver.TemporaryNamespace != "" {
-		s.engine.temporaryNamespaces.releaseName(resolver.TemporaryNamespace)
+		s.engine.temporaryNamespaces.releaseName(resolver.TemporaryNamespace, needsCleanup)
 		resolver.TemporaryNamespace, s.temporary = "", temporaryState{}
 		s.execution.SettingsVersion++
 	}

@@ -40,10 +40,12 @@ func (t *temporaryNamespaces) reserveName() string {
 	return name
 }
 
-func (t *temporaryNamespaces) releaseName(name string) {
+func (t *temporaryNamespaces) releaseName(name string, needsCleanup bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.names, name)
+	if delete(t.names, name); !needsCleanup {
+		return
+	}
 	t.releasedNames = append(t.releasedNames, name)
 	select {
 	case t.releases <- struct{}{}:

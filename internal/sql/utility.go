@@ -226,11 +226,10 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 		}
 		s.portals.closeMatching(func(*portal) bool { return true })
 		s.deallocateAll()
-		s.releaseTemporaryNamespace()
 		s.settings.Replace(s.settings.Startup, s.settings.Startup)
 		s.txn.Sequences.Discard()
 		s.lastReadTimestamp = 0
-		return outcome, cmp.Or(s.txn.Notifications.ChangeChannel("", false), s.locks.ReleaseAdvisoryLocks(s.execution.Ctx))
+		return outcome, cmp.Or(s.txn.Notifications.ChangeChannel("", false), s.locks.ReleaseAdvisoryLocks(s.execution.Ctx), s.dropTemporaryNamespace())
 	}
 	return outcome, nil
 }

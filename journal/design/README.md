@@ -132,4 +132,5 @@
 | [GIN indexes](inverted-indexes.md) | Hashed tokens; intersection without statistics |
 | [Change feeds and subscriptions](change-feeds.md) | One path from the flush; timestamps as LSNs; applying through SQL |
 | [Reports that run at their rows](distributed-reports.md) | Partial aggregates through statement forwarding; when to distribute |
+| [Temporary tables, materialized views and MERGE](temporary-tables.md) | Descriptors of a session in the shared catalog; a view that is a table |
 | [Routines, triggers and partitions](routines-and-triggers.md) | Where they run, with whose rights and under which locks |

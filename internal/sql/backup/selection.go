@@ -104,7 +104,7 @@ func (s *selection) selectTables() {
 		if namespace := s.source.FindNamespace(database.OID, cmp.Or(parts[1], schema.PublicNamespaceName)); namespace != nil {
 			relation = s.source.FindTable(namespace.OID, parts[2])
 		}
-		if relation == nil || relation.Kind != schema.TableKind {
+		if relation == nil || relation.GetSQLKind() != schema.TableKind {
 			fail(pgerrcode.UndefinedTable, `the backup has no table %s in the database "%s"`, name, database.Name)
 		}
 		for _, owner := range append(s.source.ListDescendants(relation), relation) {

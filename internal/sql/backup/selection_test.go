@@ -25,7 +25,8 @@ const createShop = `CREATE ROLE clerk; CREATE SCHEMA sales;
 	CREATE PUBLICATION feed FOR TABLE sales.orders WHERE (id > 0);
 	CREATE VIEW report AS SELECT name, feeling FROM sales.users JOIN sales.orders USING (region, id);
 	INSERT INTO sales.users (region, name) VALUES ('us-east', 'a'), ('us-west', 'b');
-	INSERT INTO sales.orders (region, id, item, size) SELECT region, id, (3, '{sad}')::line, 5 FROM sales.users`
+	INSERT INTO sales.orders (region, id, item, size) SELECT region, id, (3, '{sad}')::line, 5 FROM sales.users;
+	CREATE MATERIALIZED VIEW summary AS SELECT count(*) FROM report`
 
 var orderChecks = []string{
 	"SELECT count(*) = 2 AND bool_and((item).moods = '{sad}') FROM sales.orders WHERE feeling = 'glad'",
@@ -50,6 +51,9 @@ func TestDatabaseIsRestoredBesideItsOriginal(t *testing.T) {
 		restored := connectToDatabase(t, cluster, "copy")
 		expectTrue(t, restored, orderChecks...)
 		expectTrue(t, restored, "SELECT count(*) = 2 FROM report", "INSERT INTO sales.users (region) VALUES ('us-east') RETURNING id > 2")
+		expectTrue(t, restored, "SELECT count = 2 FROM summary")
+		servertest.Execute(t, restored, "REFRESH MATERIALIZED VIEW summary")
+		expectTrue(t, restored, "SELECT count = 2 FROM summary")
 		expectTrue(t, restored, "SELECT tablename = 'orders' FROM pg_publication_tables WHERE pubname = 'feed'")
 		for statement, code := range map[string]string{
 			"DELETE FROM sales.users": "23503", "UPDATE sales.orders SET size = 50": "23514", "UPDATE sales.orders SET size = 7": "P0001",

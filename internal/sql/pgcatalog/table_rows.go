@@ -216,6 +216,7 @@ func addDependencies(s *rowSet) {
 					chooseValue(isIdentity, internal, automatic))
 			}
 		case schema.ViewKind, schema.MaterializedViewKind:
+			s.addNormalDependency("pg_class", table.OID, "pg_namespace", table.Namespace) // pg_dump orders refreshes from this row.
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)
 			for _, referenced := range schema.ListDefaultSequences(table.Query) {
 				if !slices.Contains(table.Dependencies, referenced) { // It is an index.
