@@ -1,21 +1,29 @@
 // Command mutation removes each safety rule from the code in turn, and checks that its test fails.
 // It builds with overlays, so it changes no source file. Run it from the repository's root:
 //
-//	go run ./test/mutation [TEST_NAME_PREFIX]
+//	go run ./test/mutation [-count N] [TEST_NAME_PREFIX]
 package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+)
+
+var (
+	runCount = flag.Int("count", 1, "runs of each test, all of which must detect the mutation")
+	jobCount = flag.Int("jobs", runtime.NumCPU(), "tests that run concurrently")
 )
 
 // mutation replaces the only occurrence of original in file. Paths are relative to internal/.
@@ -25,66 +33,103 @@ type mutation struct {
 }
 
 func main() {
-	var checks errgroup.Group
-	checks.SetLimit(1 + runtime.NumCPU()/2)
+	flag.Parse()
+	var selected []mutation
 	for _, m := range mutations {
-		if len(os.Args) > 1 && !strings.HasPrefix(m.test, os.Args[1]) {
-			continue
+		if strings.HasPrefix(m.test, flag.Arg(0)) {
+			selected = append(selected, m)
 		}
-		checks.Go(func() error {
-			err := m.check()
-			if err != nil {
-				fmt.Printf("FAIL %s with %s changed: %v\n", m.test, m.file, err)
-			} else {
-				fmt.Printf("ok   %s detects the change of %s\n", m.test, m.file)
-			}
-			return err
-		})
 	}
-	if checks.Wait() != nil {
-		os.Exit(1)
+	if len(selected) == 0 {
+		log.Fatalf("no mutation has a test with the prefix %q", flag.Arg(0))
+	}
+	if err := checkMutations(selected); err != nil {
+		log.Fatal(err)
 	}
 }
 
-// mutateFile returns the content of the file at path with the mutation applied.
-func (m mutation) mutateFile(path string) ([]byte, error) {
-	source, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	count := bytes.Count(source, []byte(m.original))
-	if count != 1 {
-		return nil, fmt.Errorf("%q occurs %d times", m.original, count)
-	}
-	return bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), nil
-}
-
-func (m mutation) check() error {
-	path := filepath.Join("internal", m.file)
-	mutated, err := m.mutateFile(path)
+// checkMutations builds each test package once for all mutations that can be selected at run time, and once more
+// for each of the others.
+func checkMutations(selected []mutation) error {
+	outputDirectory, err := os.MkdirTemp("", "mutation")
 	if err != nil {
 		return err
 	}
-	directory, err := os.MkdirTemp("", "mutation")
+	defer os.RemoveAll(outputDirectory)
+	schemata, separate, err := generateSchemata("internal", selected)
+	if err != nil {
+		return err
+	}
+	binaries, err := buildTests(outputDirectory, schemata.files, schemata.mutations)
+	if err != nil {
+		return err
+	}
+	var checks errgroup.Group
+	checks.SetLimit(*jobCount)
+	for _, m := range separate {
+		checks.Go(func() error { return m.reportResult(func() error { return m.checkWithOwnBuild(outputDirectory) }) })
+	}
+	for index, m := range schemata.mutations {
+		checks.Go(func() error {
+			return m.reportResult(func() error { return m.requireDetection(binaries[m.testPackage], strconv.Itoa(index)) })
+		})
+	}
+	if checks.Wait() != nil {
+		return errors.New("not every mutation was detected")
+	}
+	return nil
+}
+
+func (m mutation) reportResult(check func() error) error {
+	start := time.Now()
+	err := check()
+	if err != nil {
+		fmt.Printf("FAIL %s with %s changed: %v\n", m.test, m.file, err)
+	} else {
+		fmt.Printf("ok   %s detects the change of %s (%.1fs)\n", m.test, m.file, time.Since(start).Seconds())
+	}
+	return err
+}
+
+// findOriginal returns the offset of m.original in source.
+func (m mutation) findOriginal(source string) (offset int, _ error) {
+	if count := strings.Count(source, m.original); count != 1 {
+		return 0, fmt.Errorf("mutation for %s: %q occurs %d times in %s", m.test, m.original, count, m.file)
+	}
+	return strings.Index(source, m.original), nil
+}
+
+func (m mutation) checkWithOwnBuild(outputDirectory string) error {
+	path := filepath.Join("internal", m.file)
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp(outputDirectory, "")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
-	if err := errors.Join(err,
-		os.WriteFile(mutatedPath, mutated, 0o600),
-		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	mutated := strings.Replace(string(source), m.original, m.replacement, 1)
+	binaries, err := buildTests(directory, map[string]string{path: mutated}, []mutation{m})
+	if err != nil {
 		return err
 	}
-	// Building takes most of the time, so it omits debug information.
-	command := exec.Command("go", "test", "-vet=off", "-gcflags=regionsql/...=-dwarf=false", "-ldflags=-s -w",
-		"-overlay", overlayPath, "-failfast", "-timeout=5m", "-run", "^"+m.test+"$", "./internal/"+m.testPackage)
-	output, _ := command.CombinedOutput() // The output tells a failed test from a failed build.
-	// An assertion that fails on a goroutine of the server ends the process before the test reports.
-	violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
-	if !violatesInvariant && !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
-		return fmt.Errorf("the test did not fail without %q:\n%s", m.original, output)
+	return m.requireDetection(binaries[m.testPackage], "")
+}
+
+// requireDetection runs m.test in binary with selectorVariable set to selector, and returns an error unless it fails.
+func (m mutation) requireDetection(binary, selector string) error {
+	for run := range *runCount {
+		command := exec.Command(binary, "-test.failfast", "-test.timeout=5m", "-test.run=^"+m.test+"$")
+		command.Dir = filepath.Join("internal", m.testPackage)
+		command.Env = append(command.Environ(), selectorVariable+"="+selector)
+		output, _ := command.CombinedOutput() // The output tells a failed test from a timeout or a crash.
+		// An assertion that fails on a goroutine of the server ends the process before the test reports.
+		violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
+		if !violatesInvariant && !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
+			return fmt.Errorf("run %d of the test did not fail without %q:\n%s", run+1, m.original, output)
+		}
 	}
 	return nil
 }

@@ -14,9 +14,10 @@ const internalDirectory = "../../internal"
 // Mutations match source text, so a refactoring can detach one from its rule.
 func TestEveryMutationMatchesItsSource(t *testing.T) {
 	for _, m := range mutations {
-		_, err := m.mutateFile(filepath.Join(internalDirectory, m.file))
-		if err != nil {
-			t.Errorf("mutation of %s for %s: %v", m.file, m.test, err)
+		source, err := os.ReadFile(filepath.Join(internalDirectory, m.file))
+		testutil.RequireNoError(t, err)
+		if _, err := m.findOriginal(string(source)); err != nil {
+			t.Error(err)
 		}
 	}
 }
