@@ -83,14 +83,6 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 // The rows of a read replica without synced entries, as after an upgrade or a snapshot, are ahead of its log position,
 // by a different amount on each.
 func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
-	// Goroutine order is not seeded, and a single run occasionally passes even without the rule.
-	const runCount = 3
-	for range runCount {
-		t.Run("run", checkRecoveryFromRestartedReadReplicas)
-	}
-}
-
-func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, survivors := cluster.Connect(1), []clusterid.NodeID{6, 9}
 		servertest.Execute(t, connection, createPrices)
@@ -102,7 +94,11 @@ func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 		}
 		// Row n has committed by commitBounds[n-1].
 		commitBounds := []hlc.Timestamp{0}
-		for id, isAhead := 2, false; id < 30 || !isAhead && id < 100; id++ {
+		const minRowCount, maxRowCount = 30, 1000
+		for id, isAhead := 2, false; id < minRowCount || !isAhead; id++ {
+			if id == maxRowCount {
+				t.Fatalf("after %d rows, node 9 has never had further rows than node 6 with the same checkpoint", id)
+			}
 			testutil.RequireNoError(t, behind.Flush())
 			saved := getState(behind)
 			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)

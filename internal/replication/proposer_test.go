@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -81,22 +82,64 @@ func TestBatchIntervalFollowsTheQueueDelay(t *testing.T) {
 }
 
 func TestBusyNodeProposesOncePerTickOrFullBatch(t *testing.T) {
-	runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
-		const batchCount = 20
-		c.nodes[1].isBusy.Store(true)
-		for writesPerBatch, interval := range map[int]time.Duration{10: maxBatchInterval, fullBatchCommandCount: maxBatchInterval / 5} {
-			c.nodes[1].syncCount.Store(0)
-			var writers sync.WaitGroup
-			for range batchCount * writesPerBatch {
-				writers.Go(write)
-				time.Sleep(interval / time.Duration(writesPerBatch))
+	const batchCount = 20
+	t.Run("tick", func(t *testing.T) {
+		const writesPerTick = 10
+		runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
+			batches := recordBusyBatches(c, batchCount*writesPerTick, maxBatchInterval/writesPerTick, write)
+			// The first write finds the node idle, and is a batch of its own.
+			if len(batches) != 1+batchCount {
+				t.Fatalf("got the batches %v, expected %d", batches, 1+batchCount)
 			}
-			writers.Wait()
-			if count := c.nodes[1].syncCount.Load(); count < batchCount || count > batchCount*3/2 {
-				t.Errorf("%d syncs with %d writes per %v, expected about %d", count, writesPerBatch, interval, batchCount)
+			for i := 2; i < len(batches); i++ {
+				if interval := batches[i].committedAt - batches[i-1].committedAt; (interval - maxBatchInterval).Abs() > time.Microsecond {
+					t.Errorf("batch %d committed %v after the previous one, expected %v", i, interval, maxBatchInterval)
+				}
 			}
-		}
+		})
 	})
+	t.Run("full batch", func(t *testing.T) {
+		runPacedGroup(t, func(t *testing.T, c *cluster, write func()) {
+			const batchesPerTick = 5
+			const partialBatchLimit = 1 + batchCount/batchesPerTick
+			batches := recordBusyBatches(c, batchCount*fullBatchCommandCount, maxBatchInterval/batchesPerTick/fullBatchCommandCount, write)
+			// Only the first write and each tick may propose a partial batch. No batch exceeds a full one.
+			otherBatches := slices.DeleteFunc(batches, func(b committedBatch) bool { return b.writeCount == fullBatchCommandCount })
+			isOversized := func(b committedBatch) bool { return b.writeCount > fullBatchCommandCount }
+			if len(otherBatches) > partialBatchLimit || slices.ContainsFunc(otherBatches, isOversized) {
+				t.Errorf("got the batches %v beside the full ones, expected at most %d partial ones", otherBatches, partialBatchLimit)
+			}
+		})
+	})
+}
+
+// committedBatch stands for the writes that returned at one instant of virtual time.
+type committedBatch struct {
+	committedAt time.Duration
+	writeCount  int
+}
+
+// recordBusyBatches marks node 1 as busy, and starts writeCount writes, writeInterval apart.
+func recordBusyBatches(c *cluster, writeCount int, writeInterval time.Duration, write func()) (batches []committedBatch) {
+	c.nodes[1].isBusy.Store(true)
+	start, commitTimes := time.Now(), make([]time.Duration, writeCount)
+	var writers sync.WaitGroup
+	for i := range commitTimes {
+		writers.Go(func() {
+			write()
+			commitTimes[i] = time.Since(start)
+		})
+		time.Sleep(writeInterval)
+	}
+	writers.Wait()
+	slices.Sort(commitTimes)
+	for i, committedAt := range commitTimes {
+		if i == 0 || committedAt != commitTimes[i-1] {
+			batches = append(batches, committedBatch{committedAt: committedAt})
+		}
+		batches[len(batches)-1].writeCount++
+	}
+	return batches
 }
 
 func TestClosedLoopWritersOnABusyNodeDoNotWaitForTicks(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -98,6 +99,8 @@ func TestReportReadsOneSnapshot(t *testing.T) {
 
 // The workers that run the parts of a report also run forwarded statements.
 func TestForwardedStatementsAfterAReportAreFresh(t *testing.T) {
+	// A sync.Pool has a private element for each processor, so only one processor guarantees the reuse of a worker.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := startClusterWithSales(t, 1)
 		writer := cluster.Connect(cluster.ListNodes("b")[0])

@@ -19,4 +19,5 @@ var executorMutations = []mutation{
 	{"sql/routine", "TestScripts", "sql/executor/host.go", "h.Settings.Replace(values, committed)", "_, _ = values, committed"},
 	{"sql/executor", "TestNestedConflictRetriesTheOuterStatement", "sql/executor/nested.go",
 		"hasCode && !isConflict && !pgerror.IsRetryable(err) && ", "(hasCode || isConflict || err != nil) && "},
+	{integrationPackage, "TestForwardedStatementsAfterAReportAreFresh", "sql/forward/report.go", "w.executor.Txn.FinishCommit()", ""},
 }

@@ -39,7 +39,7 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS16ReadDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},
 	{"kv/txn", "TestS16LockDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "m.GlobalDecided.Get(), ", ""},
 	{"kv/txn", "TestS16GlobalTransactionDoesNotPrecede", "kv/regional/precedence.go", "stableThrough != hlc.MaxTimestamp &&", "false &&"},
-	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/read.go", "max(probe.LastChange, owned.", "min(0, owned."},
+	{"kv/regional", "TestS4ReadAfterMoveReportsChangesOfThePreviousOwner", "kv/replica/read.go", "max(probe.LastChange, owned.", "min(0, owned."},
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/validate.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "len(stagingChanges) > 0", "len(stagingChanges) < 0"},

@@ -13,5 +13,6 @@ var sqlHistoryMutations = []mutation{
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/escrow_rebuild.go",
 		"!slices.ContainsFunc(ids, isConverted)", "!slices.ContainsFunc(ids[:0], isConverted)"},
 	{"tools/faults", "TestRandomFilteredScans", "kv/txn/scan.go",
-		"if options.Lock != kv.LockSkipLocked {", "if covered.IsPoint() {"},
+		"t.recordRead(source, covered)",
+		"_ = covered; for _, pair := range page.Pairs { t.recordRead(source, kvkey.Span{Start: bytes.Clone(pair.Key)}) }"},
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,9 +18,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/postgres"
 )
 
@@ -178,10 +181,20 @@ func expandMacros(statement, localityClause string) string {
 // noticesKey names the lines of the pending notices in pgconn.PgConn.CustomData.
 const noticesKey = "notices"
 
+// closeSessionAndWait returns once the server has closed the socket of connection, which follows the end of its session.
+func closeSessionAndWait(t *testing.T, connection *pgx.Conn) {
+	hijacked, err := connection.PgConn().Hijack()
+	testutil.RequireNoError(t, err)
+	defer hijacked.Conn.Close()
+	hijacked.Frontend.Send(&pgproto3.Terminate{})
+	testutil.RequireNoError(t, hijacked.Frontend.Flush())
+	_, _ = io.Copy(io.Discard, hijacked.Conn) // A reset also means that the server has closed the socket.
+}
+
 // reconnectWithNotices replaces original by a connection that keeps the notices of RAISE for runStatement.
 func reconnectWithNotices(t *testing.T, original *pgx.Conn) *pgx.Conn {
 	config := original.Config()
-	original.Close(t.Context())
+	closeSessionAndWait(t, original)
 	config.OnNotice = func(connection *pgconn.PgConn, notice *pgconn.Notice) {
 		if position, _, _ := strings.Cut(notice.Where, "\n"); strings.HasSuffix(position, " at RAISE") {
 			lines, _ := connection.CustomData()[noticesKey].([]string)

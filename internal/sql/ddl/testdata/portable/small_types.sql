@@ -39,9 +39,8 @@ WITH added AS (INSERT INTO flags (id, fixed) VALUES (5, NULL) RETURNING xmax) SE
 SELECT name, abbrev, utc_offset, is_dst FROM pg_timezone_names WHERE name IN ('UTC', 'Asia/Kolkata') ORDER BY 1;
 --> Asia/Kolkata | IST | 05:30:00 | f
 --> UTC | UTC | 00:00:00 | f
--- The first connection of the test may still be closing.
-SELECT numbackends IN (1, 2) FROM pg_stat_database WHERE datname = current_database();
---> t
+SELECT numbackends FROM pg_stat_database WHERE datname = current_database();
+--> 1
 SELECT (SELECT count(*) FROM pg_replication_slots), (SELECT count(*) FROM pg_stat_replication), (SELECT count(*) FROM pg_prepared_xacts);
 --> 0 | 0 | 0
 CREATE ROLE staff;
