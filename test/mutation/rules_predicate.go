@@ -2,7 +2,7 @@ package main
 
 // predicateMutations remove the rules that narrow the conflicts of scans (S30) and of bulk transactions (S31).
 var predicateMutations = []mutation{
-	{"tools/faults", "TestRandomFilteredScans", "kv/mvcc/predicate.go",
+	{integrationPackage, "TestS30ScanConflictsOnlyWithMatchingRows", "kv/mvcc/predicate.go",
 		"m.mayMatch(rows.WithRow(m.getVersion(v.timestamp-1))) || ", ""},
 	{integrationPackage, "TestS30ScanConflictsOnlyWithMatchingRows", "kv/mvcc/predicate.go",
 		" || m.mayMatch(rows.WithRow(m.getVersion(v.timestamp)))", ""},

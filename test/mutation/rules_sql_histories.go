@@ -10,9 +10,9 @@ var sqlHistoryMutations = []mutation{
 		" && !key.evadesValidation(change)", ""},
 	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/deferred.go",
 		"child.ListEnforcedForeignKeys()", "child.ForeignKeys"},
-	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/escrow_rebuild.go",
+	{"sql/ddl", "TestKeyConversionKeepsConcurrentIncrements", "sql/dml/escrow_rebuild.go",
 		"!slices.ContainsFunc(ids, isConverted)", "!slices.ContainsFunc(ids[:0], isConverted)"},
-	{"tools/faults", "TestRandomFilteredScans", "kv/txn/scan.go",
+	{"kv/txn", "TestS7ChangedReadsAbort", "kv/txn/scan.go",
 		"t.recordRead(source, covered)",
 		"_ = covered; for _, pair := range page.Pairs { t.recordRead(source, kvkey.Span{Start: bytes.Clone(pair.Key)}) }"},
 }
