@@ -123,7 +123,7 @@ func (l *Log) startSegment() error {
 	fs := l.options.FS
 	path := fs.PathJoin(l.options.Directory, "next")
 	l.mu.Lock()
-	if len(l.spares) > 0 {
+	if l.isGrowing = len(l.spares) == 0; !l.isGrowing {
 		path, l.spares = l.getPath(l.spares[0], spareSuffix), l.spares[1:]
 	}
 	l.mu.Unlock()

@@ -54,6 +54,7 @@ type Log struct {
 	openSegment  uint64        // first sequence of file
 	salt         uint32
 	offset       int64
+	isGrowing    bool // file was no spare, so each frame extends it
 	nextSequence uint64
 	lastPosition Position
 	buffer       []byte
@@ -162,7 +163,7 @@ func (l *Log) Append(payload []byte) error {
 }
 
 func (l *Log) writeFrame(payload []byte) error {
-	if l.offset > segmentHeaderSize && l.offset+int64(getFrameSize(len(payload))) > l.options.SegmentSize {
+	if l.needsNewSegment(getFrameSize(len(payload))) {
 		eventloop.Detach()
 		if err := l.startSegment(); err != nil {
 			return err
@@ -179,6 +180,13 @@ func (l *Log) writeFrame(payload []byte) error {
 	l.offset += int64(len(frame))
 	l.nextSequence++
 	return nil
+}
+
+// needsNewSegment leaves a growing segment as soon as a spare is ready. Each of its frames blocks a thread until the file
+// system has committed its journal, and after the burst that used up the spares it could take hours to fill.
+func (l *Log) needsNewSegment(frameSize int) bool {
+	isFull := l.offset+int64(frameSize) > l.options.SegmentSize
+	return l.offset > segmentHeaderSize && (isFull || l.isGrowing && l.getSpareCount() > 0)
 }
 
 // storeFrame makes frame durable at l.offset.

@@ -180,3 +180,19 @@ func TestRestartsTakeNoDiskSpace(t *testing.T) {
 		t.Errorf("the log takes %d bytes, expected little more than one segment and one spare", totalSize)
 	}
 }
+
+func TestGrowingSegmentEndsOnceASpareIsReady(t *testing.T) {
+	disk := vfs.NewMem()
+	log, _, err := openLog(disk)
+	testutil.RequireNoError(t, err)
+	// The first frame fills the only spare. The next two share a growing segment, and the last two a new spare.
+	testutil.RequireNoError(t, errors.Join(log.Append(make([]byte, testSegmentSize)), log.Append(nil), log.Append(nil),
+		log.PrepareSpare(), log.Append(nil), log.PrepareSpare(), log.Append(nil)))
+	if expected := []uint64{1, 2, 4}; !slices.Equal(log.segments, expected) {
+		t.Errorf("the segments start at frames %v, expected %v", log.segments, expected)
+	}
+	testutil.RequireNoError(t, log.Close())
+	if _, payloads, err := openLog(disk); err != nil || len(payloads) != 5 {
+		t.Errorf("recovered %d frames with error %v, expected 5", len(payloads), err)
+	}
+}
