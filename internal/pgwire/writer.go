@@ -19,8 +19,8 @@ import (
 // messageWriter buffers the server's messages. Its exported methods implement sql.Client. The
 // messages that every statement sends are encoded here, without allocation; the rest by pgproto3.
 type messageWriter struct {
-	output       io.Writer
-	buffer       []byte `prefetch:"follow"`
+	output       io.Writer `prefetch:"follow"`
+	buffer       []byte    `prefetch:"follow"`
 	flushedBytes int64
 	// err is the first failure. Nothing is sent after it.
 	err error

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/clusterid"
 )
 
@@ -48,8 +49,9 @@ type connection struct {
 	keepaliveState
 
 	mutex           sync.Mutex
-	stream          *stream // nil until the handshake is complete
-	err             error   // non-nil once closed
+	stream          *stream             // nil until the handshake is complete
+	streamMemory    prefetch.WorkingSet // the layers of stream, which a write passes one after another
+	err             error               // non-nil once closed
 	pending         []byte
 	spare           []byte // the previous write's buffer
 	writing         bool
@@ -77,6 +79,7 @@ func (c *connection) countCalls() int {
 func (c *connection) attach(s *stream) {
 	c.mutex.Lock()
 	c.stream = s
+	c.streamMemory.Collect(s)
 	c.established.Store(true)
 	if c.err != nil {
 		s.close()
@@ -167,6 +170,9 @@ func (c *connection) appendFrameLocked(h header, payload []byte) error {
 	// Heartbeats must pass between clocks that disagree, since they are how a node finds out.
 	if h.method != methodHeartbeat {
 		h.timestamp = c.transport.config.Clock.Latest()
+	}
+	if len(c.pending) == 0 {
+		c.streamMemory.Prefetch()
 	}
 	h.payloadBytes = uint32(len(payload))
 	c.pending = append(appendHeader(c.pending, h), payload...)

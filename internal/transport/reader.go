@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
 )
 
@@ -38,6 +40,10 @@ func (c *connection) closeIfForeign() {
 
 func (c *connection) deliverFrames() {
 	reader := bufio.NewReaderSize(&c.reads, readBufferBytes)
+	var workingSet prefetch.WorkingSet
+	buffer, _ := reader.Peek(0)
+	workingSet.Collect(c, c.stream, reader, buffer)
+	eventloop.SetWorkingSet(&workingSet)
 	corked := false
 	for {
 		h, payload, err := c.readFrame(reader)

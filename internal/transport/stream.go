@@ -11,8 +11,8 @@ import (
 // stream is a byte stream, encrypted or not, whose writes do not block after the handshake.
 // A write error closes the socket, and the reader then reports the failure.
 type stream struct {
-	net.Conn // socket, or a TLS connection on top of it
-	socket   *backlogSocket
+	net.Conn `prefetch:"follow"` // socket, or a TLS connection on top of it
+	socket   *backlogSocket      `prefetch:"follow"`
 	// cluster and peerVersions are those of the handshake.
 	cluster      string
 	peerVersions clusterversion.Range
@@ -48,7 +48,7 @@ func (s *stream) close() { _ = s.socket.Close() }
 // backlogSocket keeps what the socket does not accept at once. It lies below TLS, which cannot
 // resume a partial write.
 type backlogSocket struct {
-	socket.Conn
+	socket.Conn `prefetch:"follow"`
 	nonBlocking bool // set after the handshake, before the stream is shared
 
 	mutex      sync.Mutex

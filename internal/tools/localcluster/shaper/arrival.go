@@ -26,9 +26,9 @@ func parseRecordHeader(header []byte) (dataBytes int, arrival time.Time) {
 
 // arrivalReader returns the data of each record once its arrival time has passed.
 type arrivalReader struct {
-	source *bufio.Reader
+	source *bufio.Reader `prefetch:"follow"`
 	// sleeper is never notified: its timeout parks the reader's task without an allocation.
-	sleeper *eventloop.Signal
+	sleeper *eventloop.Signal `prefetch:"follow"`
 	// unreadBytes is what remains of the last record that has arrived.
 	unreadBytes int
 }
