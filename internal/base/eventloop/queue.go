@@ -33,27 +33,33 @@ func (q *taskQueue) pop() *task {
 	return head
 }
 
+// timer has its deadline beside its task, so that comparing it loads no task.
+type timer struct {
+	deadline time.Duration
+	task     *task
+}
+
 // timerHeap implements heap.Interface for parked tasks, by deadline.
-type timerHeap []*task
+type timerHeap []timer
 
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
 
 func (h timerHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].timerIndex, h[j].timerIndex = i, j
+	h[i].task.timerIndex, h[j].task.timerIndex = i, j
 }
 
 func (h *timerHeap) Push(element any) {
 	t := element.(*task)
 	t.timerIndex = len(*h)
-	*h = append(*h, t)
+	*h = append(*h, timer{t.deadline, t})
 }
 
 func (h *timerHeap) Pop() any {
 	lastIndex := len(*h) - 1
-	t := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
+	t := (*h)[lastIndex].task
+	(*h)[lastIndex] = timer{}
 	*h = (*h)[:lastIndex]
 	t.timerIndex = -1
 	return t

@@ -21,8 +21,9 @@ type Signal struct {
 	loop *loop
 
 	// These serve a waiter that is not parked.
-	wakeUps chan struct{}
-	timer   *time.Timer
+	blockedCount atomic.Int32
+	wakeUps      chan struct{}
+	timer        *time.Timer
 }
 
 // NewSignal returns a signal without a notification.
@@ -37,11 +38,11 @@ func (s *Signal) notifyWithPriority(priority Priority) {
 	}
 	if t := s.parkedTask.Load(); t != nil {
 		t.wake(priority)
-		return
-	}
-	select {
-	case s.wakeUps <- struct{}{}:
-	default:
+	} else if s.blockedCount.Load() > 0 {
+		select {
+		case s.wakeUps <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -116,6 +117,8 @@ func (s *Signal) blockGoroutine(timeout time.Duration, done, cancelled <-chan st
 	if timeout != NoTimeout {
 		expired = s.startTimer(timeout)
 	}
+	s.blockedCount.Add(1) // Like parkedTask, it changes before isNotified is read.
+	defer s.blockedCount.Add(-1)
 	for !s.isNotified.Swap(false) {
 		select {
 		case <-s.wakeUps:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,11 +18,15 @@ import (
 
 // loopConn is a TCP connection that an event loop polls. Tasks and goroutines may both use it.
 type loopConn struct {
-	file                        *os.File         `prefetch:"follow"`
-	raw                         syscall.RawConn  `prefetch:"follow"`
+	file                        *os.File
+	raw                         syscall.RawConn
 	watch                       *eventloop.Watch `prefetch:"follow"`
 	localAddress, remoteAddress net.Addr
-	isClosed                    atomic.Bool
+	// descriptor is that of file, whose own methods cost three more cache misses. It stays open while closeMutex is
+	// held for reading and isClosed is clear.
+	descriptor uintptr
+	closeMutex sync.RWMutex
+	isClosed   atomic.Bool
 	// The deadlines are nil if there is none.
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 
@@ -61,11 +66,7 @@ func (c *loopConn) takeOver(original *net.TCPConn, scheduler *eventloop.Schedule
 	if c.raw, err = c.file.SyscallConn(); err != nil {
 		return err
 	}
-	c.read.callback = func(descriptor uintptr) (isDone bool) {
-		c.readDescriptor(descriptor)
-		return true
-	}
-	c.write.callback = c.writeDescriptor
+	c.descriptor = uintptr(descriptor)
 	c.watch, err = scheduler.WatchDescriptor(descriptor, priority)
 	return err
 }
@@ -103,8 +104,8 @@ func (c *loopConn) Read(data []byte) (int, error) {
 			c.isDrained = !c.watch.Readable.Wait(timeout)
 			continue
 		}
-		if err := c.raw.Read(read.callback); err != nil {
-			return 0, net.ErrClosed
+		if err := c.useDescriptor(c.readDescriptor); err != nil {
+			return 0, err
 		}
 		switch {
 		case read.errno == syscall.EAGAIN:
@@ -128,7 +129,7 @@ func (c *loopConn) Write(data []byte) (int, error) {
 		if err != nil {
 			return written, err
 		}
-		count, err := c.writeLocked(c.raw, data[written:], false)
+		count, err := c.tryWriteLocked(data[written:])
 		written += count
 		if err != nil || written == len(data) {
 			return written, err
@@ -143,7 +144,23 @@ func (c *loopConn) TryWrite(data []byte) (int, error) {
 	if _, err := c.getTimeout(&c.writeDeadline); err != nil {
 		return 0, err
 	}
-	return c.writeLocked(c.raw, data, false)
+	return c.tryWriteLocked(data)
+}
+
+func (c *loopConn) tryWriteLocked(data []byte) (int, error) {
+	c.beginWrite(data, false)
+	return c.finishWrite(c.useDescriptor(c.writeDescriptor))
+}
+
+// useDescriptor calls transfer once, unless the connection is closed. transfer must not block.
+func (c *loopConn) useDescriptor(transfer func(descriptor uintptr) (isDone bool)) error {
+	c.closeMutex.RLock()
+	defer c.closeMutex.RUnlock()
+	if c.isClosed.Load() {
+		return net.ErrClosed
+	}
+	transfer(c.descriptor)
+	return nil
 }
 
 // getTimeout returns the time until deadline, or the error that ends a read or a write.
@@ -192,6 +209,8 @@ func (c *loopConn) Close() error {
 		return net.ErrClosed
 	}
 	c.watch.Close()
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
 	return c.file.Close()
 }
 

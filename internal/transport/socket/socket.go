@@ -119,13 +119,19 @@ func (c *tcpConn) TakeSegmentCounts() SegmentCounts { return c.takeSegmentCounts
 func (c *tcpConn) writeData(data []byte, blocking bool) (int, error) {
 	c.write.mutex.Lock()
 	defer c.write.mutex.Unlock()
-	return c.writeLocked(c.raw, data, blocking)
+	c.beginWrite(data, blocking)
+	return c.finishWrite(c.raw.Write(c.write.callback))
 }
 
-func (c *transfers) writeLocked(raw syscall.RawConn, data []byte, blocking bool) (int, error) {
+// beginWrite sets the arguments of writeDescriptor.
+func (c *transfers) beginWrite(data []byte, blocking bool) {
 	write := &c.write
 	write.data, write.count, write.errno, write.blocking = data, 0, 0, blocking
-	err := raw.Write(write.callback)
+}
+
+// finishWrite returns the results of writeDescriptor, or err if that could not be called.
+func (c *transfers) finishWrite(err error) (int, error) {
+	write := &c.write
 	write.data = nil
 	if err == nil && write.errno != 0 {
 		err = os.NewSyscallError("write", write.errno)
