@@ -123,8 +123,8 @@ func skipStatement(_ *Session, _ *step, command string) (completion, error) {
 // statementNames holds the names that do not follow from the name of the node type.
 var statementNames = map[string]string{
 	"create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
-	"alter_tsconfiguration": "ALTER TEXT SEARCH CONFIGURATION", "alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
-	"define": "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
+	"alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
+	"define":             "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
 }
 
 func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, error) {

@@ -151,8 +151,9 @@ func (s *selection) detachRelation(relation *schema.Table) {
 	if slices.ContainsFunc(s.source.ListBaseTables(), isLeftOut) {
 		relation.Parameters = slices.DeleteFunc(relation.Parameters, func(p schema.Parameter) bool { return p.Name == "colocate_with" })
 	}
+	hasConfigurations := len(s.source.ListSearchConfigurations(s.getDatabaseOf(relation).GetObject().OID)) > 0
 	for _, column := range relation.Columns {
-		if column.Type.Contains(holdsObjectOIDs) {
+		if column.Type.Contains(holdsObjectOIDs) || hasConfigurations && column.Type.Contains(types.RegConfig.Is) {
 			pgerror.Raise(pgerror.Unsupported(`restoring %s by itself, because its column "%s" holds OIDs that would change`, name, column.Name))
 		}
 	}
@@ -263,7 +264,9 @@ func (s *selection) convertName(original schema.Descriptor) schema.Descriptor {
 
 // isCompatible reports whether the stored values of a type of the backup are valid, and mean the same, in namesake.
 func (s *selection) isCompatible(original, namesake schema.Descriptor) bool {
-	if schema.GetTypeNamespace(original) == 0 {
+	if configuration, isConfiguration := original.(*schema.SearchConfiguration); isConfiguration {
+		return slices.EqualFunc(configuration.Mappings[:], namesake.(*schema.SearchConfiguration).Mappings[:], slices.Equal)
+	} else if schema.GetTypeNamespace(original) == 0 {
 		return true
 	}
 	return schema.GetTypeNamespace(namesake) != 0 && s.areTypesCompatible(s.source.GetDefinedType(original), s.editor.GetDefinedType(namesake))

@@ -19,6 +19,7 @@ const createShop = `CREATE ROLE clerk; CREATE SCHEMA sales;
 	CREATE TABLE sales.orders (region text, id int, ticket int DEFAULT nextval('tickets'), feeling mood DEFAULT 'glad', item line,
 		size int CHECK (twice(size) < 100), PRIMARY KEY (region, id), FOREIGN KEY (region, id) REFERENCES sales.users)
 		WITH (locality = 'regional_by_row', region_column = 'region', colocate_with = 'sales.users');
+	CREATE TEXT SEARCH CONFIGURATION words (COPY = english); ALTER TABLE sales.orders ADD CHECK (to_tsvector('words', region) <> '');
 	CREATE INDEX by_feeling ON sales.orders (feeling); GRANT SELECT ON sales.orders TO clerk;
 	CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'refused'; END$$;
 	CREATE TRIGGER guard BEFORE UPDATE ON sales.orders FOR EACH ROW WHEN (twice(NEW.size) = 14) EXECUTE FUNCTION refuse();

@@ -142,7 +142,7 @@ func getFormatVolatility(t types.Type) Volatility {
 	if t.IsArray() {
 		t = t.Element()
 	}
-	if t.Category() == types.DateTimeCategory || t.IsComposite() || t.IsObjectIdentifier() && !t.Is(types.Oid) && !t.IsTextSearchObject() {
+	if t.Category() == types.DateTimeCategory || t.IsComposite() || t.IsObjectIdentifier() && !t.Is(types.Oid) && !t.Is(types.RegDictionary) {
 		return Stable
 	}
 	return Immutable

@@ -68,19 +68,32 @@ func (c *Context) getDefaultConfig() Value {
 
 // NewConverter raises an error unless config, a regconfig, exists.
 func (c *Context) NewConverter(config Value) textsearch.Converter {
-	return textsearch.Converter{WordDictionary: getDictionary(types.RegConfig, config), Poll: c.raiseIfCancelled}
+	converter := textsearch.Converter{Poll: c.raiseIfCancelled}
+	if object := types.GetTextSearchObject(types.RegConfig, config); object != nil {
+		converter.Mappings = object.Mappings
+	} else if c.Names != nil {
+		converter.Mappings = c.Names.GetSearchMappings(types.OID(config.Int()))
+	}
+	if converter.Mappings == nil {
+		raiseUndefinedObject(types.RegConfig, config)
+	}
+	return converter
 }
 
-func getDictionary(t types.Type, v Value) textsearch.Dictionary {
-	object := types.GetTextSearchObject(t, v)
+func raiseUndefinedObject(t types.Type, v Value) {
+	pgerror.Raise(pgerror.New(pgerrcode.UndefinedObject, "%s with OID %d does not exist", t, v.Int()))
+}
+
+func getDictionary(v Value) textsearch.Dictionary {
+	object := types.GetTextSearchObject(types.RegDictionary, v)
 	if object == nil {
-		pgerror.Raise(pgerror.New(pgerrcode.UndefinedObject, "%s with OID %d does not exist", t, v.Int()))
+		raiseUndefinedObject(types.RegDictionary, v)
 	}
 	return object.Dictionary
 }
 
 func lookUpWord(dictionary Value, word string) Value {
-	switch lexeme := getDictionary(types.RegDictionary, dictionary)(word); {
+	switch lexeme := getDictionary(dictionary)(word); {
 	case dictionary.Int() == types.UnaccentDictionaryOID:
 		return nullUnless(lexeme != word, types.NewArray([]Value{types.NewString(lexeme)}))
 	case lexeme != "":

@@ -51,7 +51,7 @@ func init() {
 
 	Define("unaccent(text) text stable", adaptUnary(textsearch.RemoveAccents))
 	defineBinary("unaccent(regdictionary, text) text stable", adaptRaisingBinary(func(dictionary Value, text string) string {
-		if lexeme := getDictionary(types.RegDictionary, dictionary)(text); lexeme != "" || dictionary.Int() == types.UnaccentDictionaryOID {
+		if lexeme := getDictionary(dictionary)(text); lexeme != "" || dictionary.Int() == types.UnaccentDictionaryOID {
 			return lexeme
 		}
 		return text

@@ -99,6 +99,9 @@ func (s *statement) dropDatabase(drop *pg_query.DropdbStmt) {
 	for _, userType := range s.editor.ListUserTypes(database.OID) {
 		s.editor.Remove(userType.OID)
 	}
+	for _, configuration := range s.editor.ListSearchConfigurations(database.OID) {
+		s.editor.Remove(configuration.OID)
+	}
 	for _, namespace := range s.editor.ListNamespaces(database.OID) {
 		s.editor.Remove(namespace.OID)
 	}

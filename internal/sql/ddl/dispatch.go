@@ -41,6 +41,8 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	}
 	if tag, edit = dispatchPublicationStatement(s, node); tag != "" {
 		return tag, edit
+	} else if tag, edit = dispatchConfigurationStatement(s, node); tag != "" {
+		return tag, edit
 	}
 	switch n := node.Node.(type) {
 	case *pg_query.Node_CreateStmt:

@@ -201,6 +201,12 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 		inner.requireCascade(describeObject(userType))
 	}
 	dropTypes(inner, userTypes)
+	for _, configuration := range d.editor.ListSearchConfigurations(d.resolver.Database) {
+		if configuration.Namespace == namespace.GetObject().OID {
+			inner.requireCascade(describeObject(configuration))
+			inner.dropConfiguration(configuration)
+		}
+	}
 	inner.dropDependentExtensions(namespace.GetObject().OID)
 	d.unpublishNamespace(namespace.GetObject().OID)
 	d.editor.Remove(namespace.GetObject().OID)

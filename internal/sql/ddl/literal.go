@@ -22,12 +22,12 @@ var nonDefaultEnv = types.Env{
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
-// It also calls onRelationLiteral for each literal of type regclass or regclass[].
+// It also calls onRelationLiteral for each literal of type regclass or regclass[], and of a user-defined regconfig.
 func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String, types.Type)) *plan.Environment {
 	environment := *s.Environment
 	environment.OnRoutineUse = bindRoutineCall
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
-		if holdsRelations(t) {
+		if holdsRelations(t) || t.Is(types.RegConfig) && s.bindConfigurationLiteral(literal) {
 			onRelationLiteral(literal, t)
 		}
 		if !t.Contains(func(part types.Type) bool { return part.Category() == types.DateTimeCategory }) {
@@ -65,7 +65,7 @@ func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Envir
 	}
 	nodes := parse.ListNodes[*pg_query.Node](tree)
 	for _, node := range nodes {
-		if cast := node.GetTypeCast(); cast != nil && getLastString(cast.TypeName.Names) == "regclass" {
+		if cast := node.GetTypeCast(); cast != nil && slices.Contains([]string{"regclass", "regconfig"}, getLastString(cast.TypeName.Names)) {
 			delete(needsCast, cast.Arg.GetAConst().GetSval())
 		}
 	}
@@ -133,7 +133,7 @@ func (b *tableBuilder) storeDefaultLiteral(text string, t types.Type) string {
 	env := b.Context.Env
 	env.FloatDigitsDropped = 0
 	stored := formatTypedLiteral(types.FormatText(&env, t, pgerror.Must(types.ParseText(&env, t, text))), t.Base())
-	if holdsRelations(t) {
+	if holdsRelations(t) || t.Is(types.RegConfig) {
 		return b.storeExpression(parseExpression(stored), "DEFAULT expression")
 	}
 	return stored

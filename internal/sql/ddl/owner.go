@@ -27,12 +27,8 @@ func (s *statement) changeOwner(descriptor schema.Descriptor, owner *schema.Role
 	s.requireMembership(owner)
 	if user := s.getUser(); !user.Superuser {
 		switch d := descriptor.(type) {
-		case *schema.Table:
-			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
-		case *schema.Routine:
-			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
-		case *schema.UserType:
-			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
+		case *schema.Table, *schema.Routine, *schema.UserType, *schema.SearchConfiguration:
+			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetParent(d), schema.Create))
 		case *schema.Publication:
 			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.getDatabase(), schema.Create))
 		case *schema.Namespace:
@@ -92,12 +88,8 @@ func (s *statement) listLocalObjects() []schema.Descriptor {
 			return d.Database != database
 		case *schema.Subscription:
 			return d.Database != database
-		case *schema.Routine:
-			return s.editor.GetNamespace(d.Namespace).Database != database
-		case *schema.UserType:
-			return s.editor.GetNamespace(d.Namespace).Database != database
-		case *schema.Table:
-			return s.editor.GetNamespace(d.Namespace).Database != database
+		case *schema.Table, *schema.Routine, *schema.UserType, *schema.SearchConfiguration:
+			return s.editor.GetParent(d).(*schema.Namespace).Database != database
 		}
 		return true
 	})
@@ -142,6 +134,11 @@ func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	for _, routine := range s.editor.ListRoutines(database) {
 		if slices.Contains(roles, routine.Owner) {
 			s.editor.Remove(routine.OID)
+		}
+	}
+	for _, configuration := range s.editor.ListSearchConfigurations(database) {
+		if slices.Contains(roles, configuration.Owner) {
+			d.dropConfiguration(configuration)
 		}
 	}
 	for _, publication := range s.editor.ListPublications(database) {

@@ -93,6 +93,9 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 			return token
 		})
 	}
+	if strings.Contains(expression, "regconfig") {
+		expression = schema.ReplaceConfigurationLiterals(expression, s.getConfigurationName)
+	}
 	if strings.Contains(expression, "gateway_region") && s.getLocalityForm() != nativeForm {
 		expression = s.inlineGatewayRegion(expression)
 	}

@@ -24,6 +24,7 @@ func init() {
 	defineHelperFunctions()
 	definePartitionFunctions()
 	defineTemporarySchemaFunctions()
+	defineSearchFunctions()
 	defineAbsentObjectFunctions()
 }
 
@@ -222,7 +223,7 @@ func defineAbsentObjectFunctions() {
 			"pg_get_statisticsobjdef_columns(oid) text",
 		"pg_get_ruledef(oid, bool) text",
 		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible " +
-			"pg_ts_config_is_visible pg_statistics_obj_is_visible(oid) bool",
+			"pg_statistics_obj_is_visible(oid) bool",
 	} {
 		builtin.Define(signature, builtin.ReturnConstant(types.Null))
 	}

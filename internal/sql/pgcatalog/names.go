@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/textsearch"
 	"regionsql/internal/sql/types"
 )
 
@@ -21,6 +22,9 @@ type contextNames struct{ context *builtin.Context }
 
 func (n contextNames) LookupObject(t types.Type, name string) (types.OID, error) {
 	s := getUnrecordedSnapshot(n.context)
+	if t.Is(types.RegConfig) { // Every transaction of a database depends on all of its configurations.
+		return s.LookupSearchConfiguration(name)
+	}
 	oid, err := s.LookupObject(t, name)
 	// Built-in functions never change, and every transaction of a database already depends on all of its types.
 	if err != nil || !t.Is(types.RegType) && (!t.Is(types.RegProc) || oid >= schema.FirstUserOID) {
@@ -31,6 +35,15 @@ func (n contextNames) LookupObject(t types.Type, name string) (types.OID, error)
 
 func (n contextNames) GetObjectName(t types.Type, oid types.OID) string {
 	return getSnapshot(n.context).GetObjectName(t, oid)
+}
+
+func (n contextNames) GetSearchMappings(oid types.OID) *textsearch.Mappings {
+	return getUnrecordedSnapshot(n.context).GetSearchMappings(oid)
+}
+
+// GetSearchMappings implements types.ObjectNames.
+func (s snapshot) GetSearchMappings(oid types.OID) *textsearch.Mappings {
+	return s.Catalog.GetSearchMappings(oid)
 }
 
 func qualifyName(namespace, name string) string {
@@ -127,6 +140,10 @@ func (s snapshot) GetObjectName(t types.Type, oid types.OID) string {
 	switch t.OID {
 	case types.RegClassOID:
 		return s.getRelationName(oid)
+	case types.RegConfigOID:
+		return s.getConfigurationName(oid)
+	case types.RegDictionaryOID:
+		return chooseValue(oid == types.UnaccentDictionaryOID, s.getUnaccentName(), "")
 	case types.RegTypeOID:
 		named, exists := s.Catalog.GetType(oid)
 		return chooseValue(exists, s.getTypeName(named), "")

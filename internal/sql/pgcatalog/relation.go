@@ -62,6 +62,7 @@ var rowSources = map[string]func(*rowSet){
 	"pg_publication": addPublications, "pg_publication_rel": addPublicationEntries, "pg_publication_tables": addPublicationTables,
 	"pg_publication_namespace": addPublishedNamespaces, "pg_subscription": addSubscriptions,
 	"pg_authid": addRolesWithVerifiers, "pg_operator": addOperators,
+	"pg_ts_config": addSearchConfigurations, "pg_ts_config_map": addSearchMappings, "pg_ts_dict": addSearchDictionaries, "pg_ts_parser": addSearchParsers,
 
 	"schemata": addStandardSchemata, "tables": addStandardTables, "columns": addStandardColumns,
 	"views":     addStandardViews,

@@ -72,10 +72,13 @@ func (s *rowSet) addNormalDependency(catalog string, oid schema.OID, referencedC
 		"refobjid", referenced, "deptype", "n")
 }
 
-// addCallDependencies makes the object oid of catalog depend on the routines that its stored text calls.
+// addCallDependencies makes the object oid of catalog depend on the routines and text search configurations in its stored text.
 func (s *rowSet) addCallDependencies(catalog string, oid schema.OID, text string) {
 	for _, called := range schema.ListCalledRoutines(text) {
 		s.addNormalDependency(catalog, oid, "pg_proc", called)
+	}
+	for _, used := range schema.ListUsedConfigurations(text) {
+		s.addNormalDependency(catalog, oid, "pg_ts_config", used)
 	}
 }
 

@@ -286,6 +286,9 @@ func addDescriptions(s *rowSet) {
 	for _, extension := range s.getDatabase().Extensions {
 		s.addDescription("pg_extension", extension.OID, extension.Comment)
 	}
+	for _, configuration := range s.Catalog.ListSearchConfigurations(s.Database) {
+		s.addDescription("pg_ts_config", configuration.OID, configuration.Comment)
+	}
 	for _, userType := range s.Catalog.ListUserTypes(s.Database) {
 		s.addDescription("pg_type", userType.OID, userType.Comment)
 	}

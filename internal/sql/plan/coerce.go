@@ -165,6 +165,12 @@ func (c *compiler) tryCoerceToBase(value exec.Expr, target types.Type, context b
 	if c.readsMonthFirst {
 		value = respellMonthFirst(value, target.Base())
 	}
+	if literal, ok := value.(*exec.Constant); ok && source.Is(types.Unknown) && target.Is(types.RegConfig) && !literal.Value.IsNull() {
+		// A constant lets the planner match the expression of an index.
+		oid := pgerror.Must(c.environment.NewResolver().LookupSearchConfiguration(literal.Value.Text()))
+		conversion.Volatility = builtin.Immutable
+		conversion.Eval = func(*builtin.Context, types.Value) (types.Value, error) { return types.NewInt(int64(oid)), nil }
+	}
 	isSessionLiteral := c.isOwnLiteral[value] && conversion.Volatility == builtin.Stable
 	if isSessionLiteral {
 		conversion.Eval = withLiteralEnv(conversion.Eval)

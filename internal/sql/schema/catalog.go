@@ -88,6 +88,8 @@ func listNames(descriptor Descriptor) []qualifiedName {
 		return []qualifiedName{getSubscriptionKey(d.Database, d.Name)}
 	case *Routine:
 		return nil
+	case *SearchConfiguration:
+		return []qualifiedName{getConfigurationKey(d.Namespace, d.Name)}
 	case *UserType:
 		return []qualifiedName{getTypeKey(d.Namespace, d.Name)}
 	case *Table:

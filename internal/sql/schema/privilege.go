@@ -95,6 +95,8 @@ func GetNoun(descriptor Descriptor) string {
 			return "procedure"
 		}
 		return "function"
+	case *SearchConfiguration:
+		return "text search configuration"
 	case *Publication:
 		return "publication"
 	case *Subscription:

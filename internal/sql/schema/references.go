@@ -12,8 +12,8 @@ import (
 // This file finds what a descriptor refers to by the types of its fields, so it also covers fields that are added later.
 
 var (
-	// relationLiteral extends sequenceReference to arrays.
-	relationLiteral = regexp.MustCompile(`'([0-9]+|\{[0-9,]+\})'::regclass`)
+	// relationLiteral extends sequenceReference to arrays, and to text search configurations.
+	relationLiteral = regexp.MustCompile(`'([0-9]+|\{[0-9,]+\})'::reg(class|config)`)
 	decimalNumber   = regexp.MustCompile(`[0-9]+`)
 	// userTextFields name the fields whose strings are not in stored form.
 	userTextFields = []string{"Name", "NamespaceName", "Comment", "ConstraintComment", "Text", "Value", "Settings", "Arguments"}

@@ -60,6 +60,8 @@ type document struct {
 	Subscription *Subscription `json:",omitempty"`
 	Routine      *Routine      `json:",omitempty"`
 	Role         *Role         `json:",omitempty"`
+
+	SearchConfiguration *SearchConfiguration `json:",omitempty" version:"5"`
 }
 
 func (c *Catalog) getHeader() document {
@@ -74,7 +76,7 @@ func newDocument(d Descriptor) document {
 	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d),
 		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d), Routine: castDescriptor[*Routine](d),
 		Publication: castDescriptor[*Publication](d), Subscription: castDescriptor[*Subscription](d),
-		UserType: castDescriptor[*UserType](d)}
+		UserType: castDescriptor[*UserType](d), SearchConfiguration: castDescriptor[*SearchConfiguration](d)}
 }
 
 func (d document) getDescriptor() Descriptor {
@@ -95,6 +97,8 @@ func (d document) getDescriptor() Descriptor {
 		return d.Subscription
 	case d.Role != nil:
 		return d.Role
+	case d.SearchConfiguration != nil:
+		return d.SearchConfiguration
 	}
 	return nil
 }

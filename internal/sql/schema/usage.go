@@ -216,9 +216,11 @@ func (e *Editor) listAffected(changed []OID) []OID {
 		if child := e.GetTable(oid); child != nil {
 			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
 		}
-		// Plans do not record the types that they name, so every transaction of the database counts as a user.
+		// Plans do not record the types and text search configurations that they name, so every transaction of the database counts as a user.
 		if original := e.base.descriptors[oid]; IsStandaloneType(original) {
 			affected = append(affected, e.base.GetNamespace(GetTypeNamespace(original)).Database)
+		} else if e.base.GetSearchConfiguration(oid) != nil {
+			affected = append(affected, e.base.findDatabaseOf(oid))
 		}
 	}
 	slices.Sort(affected)

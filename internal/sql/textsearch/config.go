@@ -42,8 +42,7 @@ func StemEnglish(word string) string {
 
 // Converter turns text into vectors and queries under one configuration.
 type Converter struct {
-	// WordDictionary applies to the words that have only letters. Other tokens are put in lower case.
-	WordDictionary Dictionary
+	Mappings *Mappings
 	// Poll is called regularly, and may raise an error.
 	Poll func()
 }
@@ -51,15 +50,14 @@ type Converter struct {
 // visitLexemes numbers the words of text, with its stop words, after lastOffset. It returns the last number.
 func (c Converter) visitLexemes(text string, lastOffset int, visit func(lexeme string, offset int)) int {
 	Tokenize(text, func(kind TokenKind, token string) {
-		if c.Poll(); !kind.isIndexed() || len(token) > maxLexemeBytes {
+		if c.Poll(); len(token) > maxLexemeBytes {
 			return
 		}
-		dictionary := strings.ToLower
-		if kind.hasOnlyLetters() {
-			dictionary = c.WordDictionary
+		lexeme, isRecognized := c.Mappings.findLexeme(kind, token)
+		if isRecognized {
+			lastOffset++
 		}
-		lastOffset++
-		if lexeme := dictionary(token); lexeme != "" {
+		if lexeme != "" && len(lexeme) <= maxLexemeBytes {
 			visit(lexeme, lastOffset)
 		}
 	})

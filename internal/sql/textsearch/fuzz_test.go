@@ -52,7 +52,7 @@ func FuzzDocument(f *testing.F) {
 			t.Errorf("the tokens of %q are %q", input, joined.String())
 		}
 		// A longer document can exceed the positions of a lexeme.
-		if converter := (Converter{StemEnglish, func() {}}); len(input) < 2*maxPositionsCount-2 {
+		if converter := (Converter{EnglishMappings, func() {}}); len(input) < 2*maxPositionsCount-2 {
 			converter.BuildWebQuery(input)
 			if phrase := converter.BuildPhraseQuery(input); phrase != nil && !phrase.Matches(converter.BuildVector(input)) {
 				t.Errorf("%q does not match its own phrase %s", input, phrase)

@@ -1,6 +1,10 @@
 package types
 
-import "time"
+import (
+	"time"
+
+	"regionsql/internal/sql/textsearch"
+)
 
 // Env is the session state on which input and output depend. A nil or zero Env has the defaults.
 type Env struct {
@@ -23,6 +27,8 @@ type Env struct {
 type ObjectNames interface {
 	// LookupObject returns the OID that name denotes, or the error for a missing object.
 	LookupObject(t Type, name string) (OID, error)
+	// GetSearchMappings returns those of the user-defined regconfig oid, or nil.
+	GetSearchMappings(oid OID) *textsearch.Mappings
 	// GetObjectName returns the name as SQL would spell it, or "" if there is no such object.
 	GetObjectName(t Type, oid OID) string
 }

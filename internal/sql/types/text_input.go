@@ -105,6 +105,9 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 	case TSQueryOID:
 		return convertTextSearchInput(text, textsearch.ParseQuery, NewTextQuery)
 	case RegConfigOID, RegDictionaryOID:
+		if t.OID == RegConfigOID && env.canResolve(t) {
+			return parseObjectIdentifier(env, t, text)
+		}
 		return parseTextSearchObject(t, text)
 	case BitOID, VarbitOID:
 		return parseBitString(text)

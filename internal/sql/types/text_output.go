@@ -64,7 +64,8 @@ func appendIntKindText(buffer []byte, env *Env, t Type, v Value) []byte {
 		if t.IsEnum() {
 			return appendLabel(buffer, t, v)
 		}
-		if object := GetTextSearchObject(t, v); object != nil {
+		// The catalog may have to qualify the dictionary of an extension.
+		if object := GetTextSearchObject(t, v); object != nil && (object.OID != UnaccentDictionaryOID || !env.canResolve(t)) {
 			return append(buffer, object.Name...)
 		}
 		if !env.canResolve(t) {

@@ -9,12 +9,12 @@ import (
 	"regionsql/internal/sql/textsearch"
 )
 
-// TextSearchObject is a value of regconfig or regdictionary. All are built in, so their names need no catalog.
+// TextSearchObject is a built-in value of regconfig, which has Mappings, or of regdictionary.
 type TextSearchObject struct {
 	TypeOID, OID OID
 	Name         string
-	// Dictionary is that for the words of a configuration.
-	Dictionary textsearch.Dictionary
+	Mappings     *textsearch.Mappings
+	Dictionary   textsearch.Dictionary
 }
 
 // UnaccentDictionaryOID is the dictionary of the extension unaccent.
@@ -22,19 +22,16 @@ const UnaccentDictionaryOID = 3768
 
 // TextSearchObjects has OIDs that stored values refer to. Only those of "simple" are fixed in PostgreSQL.
 var TextSearchObjects = []TextSearchObject{
-	{RegConfigOID, 3748, "simple", strings.ToLower},
-	{RegConfigOID, 3749, "english", textsearch.StemEnglish},
-	{RegDictionaryOID, 3765, "simple", strings.ToLower},
-	{RegDictionaryOID, 3747, "english_stem", textsearch.StemEnglish},
-	{RegDictionaryOID, UnaccentDictionaryOID, "unaccent", textsearch.RemoveAccents},
+	{RegConfigOID, 3748, "simple", textsearch.SimpleMappings, nil},
+	{RegConfigOID, 3749, "english", textsearch.EnglishMappings, nil},
+	{RegDictionaryOID, 3765, textsearch.SimpleDictionary, nil, strings.ToLower},
+	{RegDictionaryOID, 3747, textsearch.EnglishDictionary, nil, textsearch.StemEnglish},
+	{RegDictionaryOID, UnaccentDictionaryOID, textsearch.UnaccentDictionary, nil, textsearch.RemoveAccents},
 }
 
 // unsupportedLanguages are the other configurations of PostgreSQL 15.
 const unsupportedLanguages = ` arabic armenian basque catalan danish dutch finnish french german greek hindi hungarian indonesian` +
 	` irish italian lithuanian nepali norwegian portuguese romanian russian serbian spanish swedish tamil turkish yiddish `
-
-// IsTextSearchObject reports whether t is regconfig or regdictionary.
-func (t Type) IsTextSearchObject() bool { return t.OID == RegConfigOID || t.OID == RegDictionaryOID }
 
 // GetTextSearchObject returns the object that the value v of type t names, or nil.
 func GetTextSearchObject(t Type, v Value) *TextSearchObject {

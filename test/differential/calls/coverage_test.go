@@ -73,7 +73,7 @@ func TestNamedTestsCallTheirFunctions(t *testing.T) {
 	for _, script := range []string{"catalog.sql", "triggers.sql", "trigger_definitions.sql"} {
 		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/routine/testdata/portable/"+script)
 	}
-	for _, script := range []string{"composite_types.sql", "extensions.sql", "operator_classes.sql", "row_security.sql", "text_search.sql"} {
+	for _, script := range []string{"composite_types.sql", "extensions.sql", "operator_classes.sql", "row_security.sql", "search_configurations.sql", "text_search.sql"} {
 		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/ddl/testdata/portable/"+script)
 	}
 	for _, test := range environmentTests {

@@ -29,6 +29,7 @@ var environmentTests = []struct{ testName, functions string }{
 		transaction_timestamp user version`},
 	{"TestScripts/extensions.sql", "gen_random_bytes gen_salt uuid_generate_v1 uuid_generate_v1mc"},
 	{"TestScripts/text_search.sql", "get_current_ts_config set_limit show_limit"},
+	{"TestScripts/search_configurations.sql", "ts_token_type"},
 	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
 	{"TestScripts/catalog.sql", "has_function_privilege pg_get_functiondef"},
