@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"regionsql/internal/hlc"
@@ -55,6 +57,36 @@ func BenchmarkRead(b *testing.B) {
 				_, _, err = store.Get(batch[i])
 			}
 			return err
+		})
+	}
+}
+
+// Level 0 holds several flushes of scattered changes, as on a node under load.
+func BenchmarkUncachedMultiGet(b *testing.B) {
+	const rowCount, flushCount, changeStride = 400_000, 5, 997
+	engine := openEngine(b, Options{CacheBytes: 64 << 20})
+	store := engine.Group(1)
+	writeRows(b, store, rowCount, 1)
+	testutil.RequireNoError(b, engine.db.Compact(b.Context(), nil, AllKeys.End, false))
+	for flush := range flushCount {
+		batch := store.NewBatch()
+		for number := flush; number < rowCount; number += changeStride {
+			batch.Delete(makeKey(2 * number))
+		}
+		testutil.RequireNoError(b, errors.Join(batch.Commit(), engine.Flush()))
+	}
+	testutil.RequireNoError(b, engine.loadSlots.Acquire(b.Context(), maxConcurrentLoads)) // No page is loaded.
+	defer engine.loadSlots.Release(maxConcurrentLoads)
+	for _, keyCount := range []int{1, 3, 20} {
+		b.Run(strconv.Itoa(keyCount), func(b *testing.B) {
+			random, keys := rand.New(rand.NewPCG(1, 2)), make([][]byte, keyCount)
+			for b.Loop() {
+				first := random.IntN(rowCount)
+				for i := range keys {
+					keys[i] = makeKey(2 * ((first + i*1000) % rowCount))
+				}
+				testutil.RequireNoError(b, store.MultiGet(keys, nil, func(kvrow.Row, hlc.Timestamp) bool { return true }))
+			}
 		})
 	}
 }

@@ -57,12 +57,18 @@ func (g *GroupStore) Get(key []byte) (kvrow.Row, hlc.Timestamp, error) { return 
 
 // GetInArena is Get for a row that may be allocated in memory.
 func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kvrow.Row, hlc.Timestamp, error) {
-	if index := g.getOrCreateIndex(key); index != nil {
-		if value, isCached := index.get(key[kvkey.IndexPrefixLength:], memory); isCached {
-			return decodeRow(value, nil)
-		}
+	if value, isCached := g.getCached(key, memory); isCached {
+		return decodeRow(value, nil)
 	}
 	return g.view.Get(key)
+}
+
+// getCached is cachedIndex.get for a full key.
+func (g *GroupStore) getCached(key []byte, memory *arena.Arena[byte]) (value []byte, isCached bool) {
+	if index := g.getOrCreateIndex(key); index != nil {
+		return index.get(key[kvkey.IndexPrefixLength:], memory)
+	}
+	return nil, false
 }
 
 var pageScanPool = sync.Pool{New: func() any { return new(pageScan) }}
@@ -132,7 +138,7 @@ func (g *GroupStore) DurableIndex() uint64 {
 
 // readDurableHeader returns the header of the state value of kind that would survive a crash, or zero.
 func (g *GroupStore) readDurableHeader(kind byte) (hlc.Timestamp, error) {
-	_, header, err := decodeRow(g.readValue(kind, nil, pebble.IterOptions{OnlyReadGuaranteedDurable: true}))
+	_, header, err := decodeRow(g.readValue(kind, nil, true))
 	return header, err
 }
 

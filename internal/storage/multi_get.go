@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/keylist"
@@ -19,18 +20,24 @@ type cachedValue struct {
 }
 
 // MultiGet calls visit with the result of GetInArena for each of keys, of which there are 1 to MaxMultiGetKeys.
-// It stops once visit returns false.
+// It stops once visit returns false. visit must not block.
 func (g *GroupStore) MultiGet(
 	keys [][]byte, memory *arena.Arena[byte], visit func(kvrow.Row, hlc.Timestamp) bool,
-) error {
+) (err error) {
 	var cached [MaxMultiGetKeys]cachedValue
 	if index := g.findIndex(keys[0]); index != nil {
 		index.multiGet(keys, memory, &cached)
 	}
+	reader := pointReader{view: &g.view}
+	defer func() { err = errors.Join(err, reader.close()) }()
 	for i, key := range keys {
-		row, timestamp, err := decodeRow(cached[i].value, nil)
-		if !cached[i].isCached {
-			row, timestamp, err = g.GetInArena(key, memory)
+		value, isCached := cached[i].value, cached[i].isCached
+		if !isCached {
+			value, isCached = g.getCached(key, memory)
+		}
+		row, timestamp, err := decodeRow(value, nil)
+		if !isCached {
+			row, timestamp, err = decodeRow(reader.readValue(kindRow, key))
 		}
 		if err != nil || !visit(row, timestamp) {
 			return err

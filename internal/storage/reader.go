@@ -42,7 +42,7 @@ var readScratchPool = sync.Pool{New: func() any { return new(readScratch) }}
 
 // Get implements Reader.
 func (v *view) Get(key []byte) (kvrow.Row, hlc.Timestamp, error) {
-	return decodeRow(v.readValue(kindRow, key, pebble.IterOptions{}))
+	return decodeRow(v.readValue(kindRow, key, false))
 }
 
 func decodeRow(value []byte, err error) (kvrow.Row, hlc.Timestamp, error) {
@@ -53,26 +53,57 @@ func decodeRow(value []byte, err error) (kvrow.Row, hlc.Timestamp, error) {
 	return row, timestamp, nil
 }
 
-// readValue returns a copy of a value, or nil. It uses an iterator because pebble.DB.Get ignores the
-// Bloom filters of the last level, and so reads a data block for every absent key.
-func (v *view) readValue(kind byte, key []byte, options pebble.IterOptions) (value []byte, err error) {
-	if !v.engine.openLock.TryRLock() {
-		return nil, ErrClosed
+// readValue returns a copy of a value, or nil.
+func (v *view) readValue(kind byte, key []byte, isDurableOnly bool) ([]byte, error) {
+	reader := pointReader{view: v, isDurableOnly: isDurableOnly}
+	value, err := reader.readValue(kind, key)
+	return value, errors.Join(err, reader.close())
+}
+
+// pointReader reads values as of its first read. They share one iterator, which keeps its table of each level open.
+// pebble.DB.Get would ignore the Bloom filters of the last level, and so read a data block for every absent key.
+type pointReader struct {
+	view          *view
+	isDurableOnly bool
+	// While iterator is set, the reader owns scratch and holds the engine's openLock.
+	iterator *pebble.Iterator
+	scratch  *readScratch
+}
+
+// readValue returns a copy of a value, or nil.
+func (r *pointReader) readValue(kind byte, key []byte) ([]byte, error) {
+	if r.iterator == nil {
+		if err := r.open(); err != nil {
+			return nil, err
+		}
 	}
-	defer v.engine.openLock.RUnlock()
-	scratch := readScratchPool.Get().(*readScratch)
-	defer readScratchPool.Put(scratch)
-	options.UseL6Filters = true
-	scratch.options, scratch.keys = options, appendKey(scratch.keys[:0], v.group, kind, key)
-	iterator, err := v.source.NewIter(&scratch.options)
-	if err != nil {
-		return nil, err
+	r.scratch.keys = appendKey(r.scratch.keys[:0], r.view.group, kind, key)
+	if !r.iterator.SeekPrefixGE(r.scratch.keys) {
+		return nil, r.iterator.Error()
 	}
-	if iterator.SeekPrefixGE(scratch.keys) {
-		value, err = getCheckedValue(iterator)
-		value = bytes.Clone(value)
+	value, err := getCheckedValue(r.iterator)
+	return bytes.Clone(value), err
+}
+
+func (r *pointReader) open() (err error) {
+	if !r.view.engine.openLock.TryRLock() {
+		return ErrClosed
 	}
-	return value, errors.Join(err, iterator.Close())
+	r.scratch = readScratchPool.Get().(*readScratch)
+	r.scratch.options = pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: r.isDurableOnly}
+	if r.iterator, err = r.view.source.NewIter(&r.scratch.options); err != nil {
+		r.view.engine.openLock.RUnlock()
+	}
+	return err
+}
+
+func (r *pointReader) close() error {
+	if r.iterator == nil {
+		return nil
+	}
+	defer r.view.engine.openLock.RUnlock()
+	defer readScratchPool.Put(r.scratch)
+	return r.iterator.Close()
 }
 
 func getCheckedValue(iterator *pebble.Iterator) ([]byte, error) {
@@ -138,8 +169,8 @@ type State struct {
 
 // LoadState returns the state, which is zero for a new group.
 func (v *view) LoadState() (State, error) {
-	_, flushed, flushedErr := decodeRow(v.readValue(kindFlushed, nil, pebble.IterOptions{}))
-	checkpoint, index, err := decodeRow(v.readValue(kindCheckpoint, nil, pebble.IterOptions{}))
+	_, flushed, flushedErr := decodeRow(v.readValue(kindFlushed, nil, false))
+	checkpoint, index, err := decodeRow(v.readValue(kindCheckpoint, nil, false))
 	return State{FlushedThrough: flushed, Index: uint64(index), Checkpoint: checkpoint}, errors.Join(flushedErr, err)
 }
 
