@@ -49,10 +49,12 @@ func (r *Report) NeedsMoreSamples() bool {
 // operations of a rare kind do not show that.
 func (r *Report) PredictsMiss() bool { return slices.ContainsFunc(r.Rows, Row.hasPersistentMiss) }
 
-// FindWorstRow returns the row with an objective that has the highest GetMissPercentage.
+// FindWorstRow returns the row with an objective that has the highest GetMissPercentage, and among equals the most
+// misses. Under overload many rows reach 100%.
 func (r *Report) FindWorstRow() (worst Row) {
 	for _, row := range r.Rows {
-		if row.P99Objective > 0 && row.GetMissPercentage() >= worst.GetMissPercentage() {
+		order := cmp.Or(cmp.Compare(row.GetMissPercentage(), worst.GetMissPercentage()), row.countMisses()-worst.countMisses())
+		if row.P99Objective > 0 && order >= 0 {
 			worst = row
 		}
 	}

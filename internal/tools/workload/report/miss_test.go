@@ -40,3 +40,14 @@ func TestMissesAreJudgedOnEnoughSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestWorstOfEquallySlowRowsHasTheMostMisses(t *testing.T) {
+	var result Report
+	for _, count := range []int{20, 30, 25} {
+		result.Rows = append(result.Rows, newReportWithMisses(count, count).Rows...)
+	}
+	result.Rows = append(result.Rows, newReportWithMisses(1000, 990).Rows...)
+	if worst := result.FindWorstRow(); worst.Count != 30 {
+		t.Errorf("the worst row has %d operations, expected 30", worst.Count)
+	}
+}

@@ -116,9 +116,9 @@ func newTrialRunner(ctx context.Context, target *client.Target, config Config) t
 		}
 		config.Seed = result.Seed + 1 // The next trial must not find its rows cached.
 		worst := result.FindWorstRow()
-		fmt.Fprintf(progress, "%s in %.0f s; %s in %s %.1f%% slow; CPU %.2f ms; start delay %v ms\n",
-			report.FormatVerdict(result.IsObjectiveMet), result.DurationSeconds, worst.Operation, worst.Region,
-			worst.GetMissPercentage(), float64(result.ServerCPUPerCheckout), result.StartDelayP99)
+		fmt.Fprintf(progress, "%s in %.0f s; %d rows missed; %s in %s %.1f%% slow; CPU %.2f ms; start delay %v ms\n",
+			report.FormatVerdict(result.IsObjectiveMet), result.DurationSeconds, len(result.ListMisses()),
+			worst.Operation, worst.Region, worst.GetMissPercentage(), float64(result.ServerCPUPerCheckout), result.StartDelayP99)
 		return result, nil
 	}
 }
