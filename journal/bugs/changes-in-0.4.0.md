@@ -26,3 +26,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - An online schema change that waits for an unavailable region releases the catalog lock after 1 s. `region recover` reports its waits for that lock.
 - Inserts of explicit keys no longer starve the first serial insert after `setval`.
 - A retried migration no longer deadlocks with a schema change in another database.
+- A block that continues after a failed statement, as Strapi's first migration does, no longer conflicts with schema changes in other databases.

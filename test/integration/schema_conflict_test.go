@@ -135,6 +135,23 @@ func TestFailedStatementDependsOnTheWholeSchema(t *testing.T) {
 	})
 }
 
+func TestFailedStatementIgnoresOtherDatabases(t *testing.T) {
+	runWithAccounts(t, func(t *testing.T, _ *servertest.Cluster, writer, migrator *pgx.Conn) {
+		config := migrator.Config()
+		config.Database = "postgres"
+		other, err := pgx.ConnectConfig(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer other.Close(t.Context())
+		servertest.Execute(t, writer, "BEGIN; INSERT INTO accounts VALUES (3, 'c'); SAVEPOINT probe")
+		expectSQLState(t, writer, "absent table", "TABLE added", "42P01")
+		servertest.Execute(t, writer, "ROLLBACK TO probe")
+		servertest.Execute(t, other, "CREATE TABLE added ()")
+		servertest.Execute(t, writer, "TABLE information_schema.tables; COMMIT")
+	})
+}
+
 func TestLongAndBulkTransactionsOutlastUnrelatedSchemaChanges(t *testing.T) {
 	runWithAccounts(t, func(t *testing.T, _ *servertest.Cluster, writer, migrator *pgx.Conn) {
 		for number, test := range []struct {

@@ -31,8 +31,7 @@ func (r *Resolver) RecordUse(oid OID) {
 	switch {
 	case r.Used == nil:
 	case r.Catalog.GetTable(oid) == nil:
-		r.Used.Add(r.Database)
-		r.Used.includesCatalog = true
+		r.Used.AddCatalog(r.Database)
 	default:
 		r.Used.Add(oid)
 	}

@@ -45,6 +45,12 @@ func (u *UsedObjects) Contains(oid OID) bool { return slices.Contains(u.oids, oi
 // AddAll records a use that any schema change may affect, such as a backup.
 func (u *UsedObjects) AddAll() { u.includesAll = true }
 
+// AddCatalog records a use that any change within database, or of a database, a role or the regions, may affect.
+func (u *UsedObjects) AddCatalog(database OID) {
+	u.Add(database)
+	u.includesCatalog = true
+}
+
 // IncludesAll reports whether any schema change in a recorded database would conflict.
 func (u *UsedObjects) IncludesAll() bool { return u.includesAll || u.includesCatalog }
 

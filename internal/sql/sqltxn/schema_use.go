@@ -64,8 +64,10 @@ func (s *Schema) RecordUseOfAll() { s.used.AddAll() }
 // It returns the error for the client, which is 40001 if an outdated schema may have caused err.
 func (s *Schema) RecordFailedUse(err error) error {
 	code := pgerror.GetCode(err)
-	if !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.LockNotAvailable {
+	if code == pgerrcode.DependentObjectsStillExist { // A role may own objects in any database.
 		s.used.AddAll()
+	} else if !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.LockNotAvailable {
+		s.used.AddCatalog(s.Resolver.Database)
 	}
 	if IsRowError(err) || code == pgerrcode.InvalidSchemaName {
 		return cmp.Or(s.CheckUse(), err)
