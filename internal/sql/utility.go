@@ -122,7 +122,11 @@ func skipStatement(_ *Session, _ *step, command string) (completion, error) {
 
 // statementNames holds the names that do not follow from the name of the node type.
 var statementNames = map[string]string{
-	"create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE",
+	"create_range": "CREATE TYPE AS RANGE", "rule": "CREATE RULE", "create_stats": "CREATE STATISTICS", "alter_stats": "ALTER STATISTICS",
+	"create_event_trig": "CREATE EVENT TRIGGER", "alter_event_trig": "ALTER EVENT TRIGGER", "create_fdw": "CREATE FOREIGN DATA WRAPPER",
+	"create_foreign_server": "CREATE SERVER", "create_table_space": "CREATE TABLESPACE", "drop_table_space": "DROP TABLESPACE",
+	"create_op_class": "CREATE OPERATOR CLASS", "create_op_family": "CREATE OPERATOR FAMILY", "create_plang": "CREATE LANGUAGE",
+	"create_am": "CREATE ACCESS METHOD", "sec_label": "SECURITY LABEL",
 	"alter_tsdictionary": "ALTER TEXT SEARCH DICTIONARY",
 	"define":             "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION",
 }

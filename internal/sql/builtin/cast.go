@@ -78,6 +78,8 @@ func findBaseCast(from, to types.Type) (Cast, CastContext) {
 		return Cast{Eval: eval}, context
 	case from.Category() == types.DateTimeCategory && to.Category() == types.DateTimeCategory:
 		return findDateTimeCast(from, to)
+	case from.IsNetwork() && to.IsNetwork():
+		return findNetworkCast(to)
 	case from.IsBitString() || to.IsBitString():
 		return findBitStringCast(from, to)
 	case from.Is(types.JSONB) && (numberRanks[to.OID] > 0 || to.Is(types.Bool)):
@@ -122,6 +124,9 @@ var specialCasts = map[[2]types.OID]struct {
 	{types.JSONBOID, types.JSONOID}: {
 		Assignment, func(v Value) (Value, error) { return types.NewString(v.Text()), nil },
 	},
+	{types.HstoreOID, types.JSONOID}:       {Explicit, func(v Value) (Value, error) { return types.NewString(v.Text()), nil }},
+	{types.HstoreOID, types.JSONBOID}:      {Explicit, func(v Value) (Value, error) { return v, nil }},
+	{types.TextArray.OID, types.HstoreOID}: {Explicit, convertArrayToHstore},
 	{types.CharOID, types.Int4OID}: {
 		Explicit, func(v Value) (Value, error) { return types.NewInt(int64(int8((v.Text() + "\x00")[0]))), nil },
 	},
@@ -207,6 +212,9 @@ func findCastToString(from, to types.Type) (Cast, CastContext) {
 	cast := newTextualCast(to, func(c *Context, v Value) string {
 		if from.Is(types.Bool) && !to.Is(types.Name) {
 			return formatBool(v)
+		}
+		if from.IsNetwork() && !to.Is(types.Name) { // Unlike the text format of an inet, this always has the mask length.
+			return types.FormatNetwork(types.CIDR, v.Network())
 		}
 		return types.FormatText(&c.Env, from, v)
 	})

@@ -17,7 +17,7 @@ var comparisonOutcomes = map[string][3]int64{
 // comparableFamilies lists the types that compare with one another without a cast.
 var comparableFamilies = []string{integerTypes, "float4 float8", "text name", "numeric", "bpchar", "char", "bool",
 	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "bit", "varbit", "tsvector",
-	"tsquery", "pg_lsn", "anyarray", "anyenum"}
+	"tsquery", "pg_lsn", "inet", "anyarray", "anyenum"}
 
 func init() {
 	for name, outcomes := range comparisonOutcomes {
@@ -37,8 +37,9 @@ func init() {
 			order, err := compareRecords(c, left.Record(), right.Record())
 			return types.NewInt(outcomes[order+1]), err
 		})
-		if name == "=" || name == "<>" { // Transaction identifiers wrap around, so they have no order.
+		if name == "=" || name == "<>" { // These types have no operators for an order.
 			declareIn(operators, name+"(xid, xid) bool", operator)
+			declareIn(operators, name+"(hstore, hstore) bool", operator)
 			defineOperator(name+"(xid, int4) bool", func(c *Context, left, right Value) (Value, error) {
 				return compare(c, left, newInt(uint32(right.Int())))
 			})

@@ -14,6 +14,9 @@ type Extension struct {
 
 // Extensions lists what CREATE EXTENSION installs, with the versions and comments of PostgreSQL 15.
 var Extensions = []*Extension{
+	{"hstore", "1.8", "data type for storing sets of (key, value) pairs", strings.Fields(`hstore akeys avals skeys svals each slice
+		exist isexists exists_any exists_all defined isdefined delete hs_concat hs_contains hs_contained hstore_to_array hstore_to_matrix
+		hstore_to_json hstore_to_jsonb hstore_to_json_loose hstore_to_jsonb_loose populate_record`)},
 	{"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams",
 		strings.Fields("similarity word_similarity strict_word_similarity show_trgm show_limit set_limit")},
 	{"pgcrypto", "1.3", "cryptographic functions", strings.Fields(`digest hmac crypt gen_salt encrypt decrypt encrypt_iv

@@ -28,19 +28,19 @@ func init() {
 		}
 		return types.NewBool(containsJSON(c, container, part)), c.checkCancellation()
 	}
-	defineOperator("@>(jsonb, jsonb) bool", contains)
-	defineOperator("<@(jsonb, jsonb) bool", swapArguments(contains))
+	defineSharedOperator("@>", "(T, T) bool", "hs_contains", contains)
+	defineSharedOperator("<@", "(T, T) bool", "hs_contained", swapArguments(contains))
 	exists := func(c *Context, document, key Value) (Value, error) {
 		count, err := countExistingKeys(c, document, key)
 		return types.NewBool(count > 0), err
 	}
-	defineOperator("?(jsonb, text) bool", exists)
+	defineSharedOperator("?", "(T, text) bool", "exist isexists", exists)
 	defineBinary("jsonb_exists(jsonb, text) bool", exists)
-	defineOperator("?|(jsonb, text[]) bool", func(c *Context, document, keys Value) (Value, error) {
+	defineSharedOperator("?|", "(T, text[]) bool", "exists_any", func(c *Context, document, keys Value) (Value, error) {
 		count, err := countExistingKeys(c, document, getElements(keys)...)
 		return types.NewBool(count > 0), err
 	})
-	defineOperator("?&(jsonb, text[]) bool", func(c *Context, document, array Value) (Value, error) {
+	defineSharedOperator("?&", "(T, text[]) bool", "exists_all", func(c *Context, document, array Value) (Value, error) {
 		keys := getElements(array)
 		count, err := countExistingKeys(c, document, keys...)
 		return types.NewBool(count == len(keys)-countNulls(keys)), err

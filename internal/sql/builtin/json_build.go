@@ -88,7 +88,7 @@ func appendJSONKey(buffer []byte, c *Context, t types.Type, key Value) ([]byte, 
 	switch {
 	case key.IsNull():
 		return nil, newParameterError("field name must not be null")
-	case key.Kind() >= types.ArrayKind || t.Is(types.JSON) || t.Is(types.JSONB):
+	case key.Kind() >= types.ArrayKind || t.Is(types.JSON) || key.Kind() == types.JSONBKind:
 		return nil, newParameterError("key value must be scalar, not array, composite, or json")
 	}
 	start := len(buffer)
@@ -106,7 +106,7 @@ func appendJSON(buffer []byte, c *Context, t types.Type, v Value) []byte {
 		return append(buffer, "null"...)
 	case t.Is(types.Bool):
 		return append(buffer, formatBool(v)...)
-	case t.Is(types.JSON) || t.Is(types.JSONB):
+	case t.Is(types.JSON) || v.Kind() == types.JSONBKind:
 		return append(buffer, v.Text()...)
 	case t.Is(types.Timestamp) || t.Is(types.TimestampTZ):
 		return append(types.AppendISOTimestamp(append(buffer, '"'), &c.Env, t, v), '"')

@@ -12,8 +12,8 @@ import (
 )
 
 func init() {
-	defineOperator("||(jsonb, jsonb) jsonb", adaptCheckedBinary(concatenateJSON))
-	defineOperator("-(jsonb, text) jsonb", func(_ *Context, document, key Value) (Value, error) {
+	defineSharedOperator("||", "(T, T) T", "hs_concat", adaptCheckedBinary(concatenateJSON))
+	defineSharedOperator("-", "(T, text) T", "delete", func(_ *Context, document, key Value) (Value, error) {
 		return deleteJSONKeys(document, key)
 	})
 	defineOperator("-(jsonb, text[]) jsonb", func(_ *Context, document, array Value) (Value, error) {

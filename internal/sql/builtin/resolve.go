@@ -138,7 +138,7 @@ func selectCandidates(overloads []*Function, arguments []types.Type) []*Function
 		}
 	}
 	candidates := filterCandidates(overloads, func(f *Function) bool { return f.accepts(arguments) })
-	candidates = keepHighest(candidates, countMatches(types.Type.Is))
+	candidates = keepHighest(dropHstoreOverloads(candidates, arguments), countMatches(types.Type.Is))
 	candidates = keepHighest(candidates, countMatches(func(parameter, argument types.Type) bool {
 		return parameter.Is(argument) || parameter.Info().Preferred && parameter.Category() == argument.Category()
 	}))
@@ -261,6 +261,8 @@ func instantiateFunction(f Function, arguments []types.Type) (*Function, error) 
 			parameters[i] = argument
 		} else if parameters[i].Is(types.Any) || parameters[i].Is(argument) && !parameters[i].HasDomain() {
 			parameters[i] = argument.Base()
+		} else if parameters[i].Is(types.Record) && f.CalledOnNull && argument.IsComposite() {
+			parameters[i] = argument.Base() // Only the type has the fields of a NULL.
 		}
 		pending = append(pending, &parameters[i])
 	}

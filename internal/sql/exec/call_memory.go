@@ -14,7 +14,7 @@ const (
 	argumentCopyCount = 2
 )
 
-func isJSON(t types.Type) bool { return t.Is(types.JSON) || t.Is(types.JSONB) }
+func isJSON(t types.Type) bool { return t.Is(types.JSON) || t.Info().Kind == types.JSONBKind }
 
 // estimateJSONNodes counts the commas and opening brackets of text that are outside its strings.
 func estimateJSONNodes(text string) int {

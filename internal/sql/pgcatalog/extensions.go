@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 func (s snapshot) getDatabase() *schema.Database {
@@ -37,7 +39,7 @@ func addAvailableExtensions(s *rowSet) {
 // functionName matches the possibly qualified name at the start of a call.
 var functionName = regexp.MustCompile(`^(?:(?:` + identifierPattern + `|[^.("]+)\.)?\w+`)
 
-// qualifyExtensionCalls gives each call in text, an expression or a query, the schema of its function's extension.
+// qualifyExtensionCalls gives each call and each type in text, an expression or a query, the schema of its extension.
 // A dump restores with an empty search path, under which PostgreSQL finds no such function.
 func (s snapshot) qualifyExtensionCalls(text string) string {
 	const prefix = "SELECT ("
@@ -45,13 +47,21 @@ func (s snapshot) qualifyExtensionCalls(text string) string {
 	if err != nil {
 		return text
 	}
-	calls := parse.ListNodes[*pg_query.FuncCall](statement.Node)
-	slices.SortFunc(calls, func(a, b *pg_query.FuncCall) int { return cmp.Compare(b.Location, a.Location) })
-	for _, call := range calls {
-		name := call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
+	namesByLocation := map[int32][]*pg_query.Node{}
+	for _, call := range parse.ListNodes[*pg_query.FuncCall](statement.Node) {
+		namesByLocation[call.Location] = call.Funcname
+	}
+	for _, t := range parse.ListNodes[*pg_query.TypeName](statement.Node) {
+		if len(t.Names) == 1 && t.Names[0].GetString_().GetSval() == types.Hstore.Name() {
+			namesByLocation[t.Location] = t.Names
+		}
+	}
+	for _, location := range slices.Backward(slices.Sorted(maps.Keys(namesByLocation))) {
+		names := namesByLocation[location]
+		name := names[len(names)-1].GetString_().GetSval()
 		if namespace := s.findExtensionNamespace(name); namespace != nil && name != "gen_random_uuid" &&
-			schema.ParseRoutineQualifier(call.Funcname[0].GetString_().GetSval()) == 0 {
-			start := int(call.Location) - len(prefix)
+			schema.ParseRoutineQualifier(names[0].GetString_().GetSval()) == 0 {
+			start := int(location) - len(prefix)
 			text = text[:start] + functionName.ReplaceAllLiteralString(text[start:], qualifyName(namespace.Name, name))
 		}
 	}

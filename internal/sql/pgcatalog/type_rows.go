@@ -19,14 +19,28 @@ func (s snapshot) isTypeVisible(t types.Type) bool {
 	if t.Definition == nil {
 		return true
 	}
-	_, builtinError := types.Lookup(t.Definition.Name)
+	builtinType, builtinError := types.Lookup(t.Definition.Name)
 	found, _ := s.FindType("", t.Definition.Name)
-	return builtinError != nil && found.IsDefinedBy(t.Definition.OID)
+	return (builtinError != nil || builtinType.Is(types.Hstore)) && found.IsDefinedBy(t.Definition.OID)
 }
 
 // getTypeName qualifies the name unless the search path finds it.
 func (s snapshot) getTypeName(t types.Type) string {
+	if namespace := s.findExtensionNamespace("hstore"); isHstore(t) && namespace != nil && s.isDumping() {
+		return types.QuoteIdentifier(namespace.Name) + "." + t.String()
+	}
 	return chooseValue(s.isTypeVisible(t), t.String(), t.GetQualifiedName())
+}
+
+func isHstore(t types.Type) bool {
+	return t.Definition == nil && (t.Is(types.Hstore) || t.Element().Is(types.Hstore))
+}
+
+// listsHstore reports whether pg_type has hstore. Drivers that find it there change how they send dictionaries.
+func (s snapshot) listsHstore() bool {
+	return s.getDatabase().FindExtension("hstore") != nil || slices.ContainsFunc(s.Catalog.ListTables(s.Database), func(t *schema.Table) bool {
+		return slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return isHstore(c.Type) })
+	})
 }
 
 // getCatalogModifier returns the typmod of a column of type t. That of a domain belongs to the domain.
@@ -48,8 +62,9 @@ func (s *rowSet) addType(t types.Type) row {
 
 func addTypes(s *rowSet) {
 	for _, info := range types.ListInfos() {
-		t, _ := types.FromOID(info.OID)
-		s.addType(t)
+		if t, _ := types.FromOID(info.OID); !isHstore(t) || s.listsHstore() {
+			s.addType(t)
+		}
 	}
 	for _, descriptor := range s.Catalog.ListTypeDescriptors(s.Database) {
 		t, object, namespace := s.Catalog.GetDefinedType(descriptor), descriptor.GetObject(), schema.GetTypeNamespace(descriptor)

@@ -33,7 +33,7 @@ func ResolveType(resolver *schema.Resolver, name *pg_query.TypeName) (types.Type
 		modifiers = append(modifiers, integer.Ival)
 	}
 	t, err := types.Lookup(getBuiltinName(name.Names), modifiers...)
-	if names := append([]string{""}, listNames(name.Names)...); err != nil && len(names) <= 3 {
+	if names := append([]string{""}, listNames(name.Names)...); (err != nil || t.Is(types.Hstore)) && len(names) <= 3 {
 		if defined, exists := resolver.FindType(names[len(names)-2], names[len(names)-1]); exists && modifiers == nil {
 			t, err = defined, nil
 		} else if exists {

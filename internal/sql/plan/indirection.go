@@ -90,6 +90,9 @@ func (s *Scope) bindSubscripts(array exec.Expr, subscripts []*pg_query.A_Indices
 	if array.Type().Is(types.JSONB) {
 		return s.bindJSONSubscripts(array, subscripts)
 	}
+	if array.Type().Is(types.Hstore) {
+		pgerror.Raise(pgerror.Unsupported("a subscript of an hstore"))
+	}
 	if array.Type().Is(types.Name) && len(subscripts) == 1 && !subscripts[0].IsSlice {
 		function := pgerror.Must(builtin.ResolveFunction("name_subscript", []types.Type{types.Name, types.Int4}))
 		return s.newCall(function, s.coerceArguments(function, array, s.bindExpression(subscripts[0].Uidx))...)

@@ -77,6 +77,8 @@ func (a partAssignment) replaceElement(array exec.Expr, steps []*pg_query.Node) 
 	t := array.Type().StripDomain()
 	subscripts, rest := cutSubscripts(steps)
 	switch {
+	case t.Is(types.Hstore):
+		pgerror.Raise(pgerror.Unsupported("a subscript of an hstore"))
 	case t.Is(types.JSONB):
 		pgerror.Raise(pgerror.Unsupported("assignment to a jsonb subscript"))
 	case !t.IsArray():

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 
@@ -71,7 +72,16 @@ func IsStar(node *pg_query.Node) bool {
 }
 
 func getNodeName(node *pg_query.Node) string {
-	return strings.TrimPrefix(reflect.TypeOf(node.Node).Elem().Name(), "Node_")
+	name := strings.TrimPrefix(reflect.TypeOf(node.Node).Elem().Name(), "Node_")
+	return cmp.Or(nodeKeywords[name], name)
+}
+
+// nodeKeywords has the SQL syntax of the unsupported nodes.
+var nodeKeywords = map[string]string{
+	"CurrentOfExpr": "CURRENT OF", "RangeTableSample": "TABLESAMPLE", "RangeTableFunc": "XMLTABLE", "XmlExpr": "XMLELEMENT or another XML function",
+	"XmlSerialize": "XMLSERIALIZE", "JsonTable": "JSON_TABLE", "JsonIsPredicate": "IS JSON", "JsonObjectConstructor": "JSON_OBJECT",
+	"JsonArrayConstructor": "JSON_ARRAY", "JsonArrayQueryConstructor": "JSON_ARRAY", "JsonObjectAgg": "JSON_OBJECTAGG", "JsonArrayAgg": "JSON_ARRAYAGG",
+	"TypeCast": "CAST", "CoalesceExpr": "COALESCE", "MinMaxExpr": "GREATEST or LEAST", "AExpr": "NULLIF",
 }
 
 // getValueFunctionName returns the keyword of a function without parentheses, such as current_date.

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"regionsql/internal/sql/types"
 )
@@ -33,6 +34,8 @@ var OperatorClasses = []OperatorClass{
 	{10069, 3522, "enum_ops", "anyenum", true}, {10088, 4033, "jsonb_ops", "jsonb", true},
 	{10034, 2994, "record_ops", "record", true}, {10002, 423, "bit_ops", "bit", true}, {10043, 2002, "varbit_ops", "varbit", true},
 	{10071, 3626, "tsvector_ops", "tsvector", true}, {10074, 3683, "tsquery_ops", "tsquery", true},
+	{10015, 1974, "inet_ops", "inet", true}, {10009, 1974, "cidr_ops", "inet", false},
+	{10302, 10302, "btree_hstore_ops", "hstore", true},
 }
 
 func findOperatorClass(classes []OperatorClass, name string) OperatorClass {
@@ -54,6 +57,10 @@ func GetDefaultOperatorClass(t types.Type) OperatorClass {
 		name = "array"
 	case t.IsObjectIdentifier():
 		name = "oid"
+	case t.Is(types.Hstore):
+		name = "btree_hstore"
+	case t.IsNetwork():
+		name = "inet"
 	case name == "varchar":
 		name = "text"
 	}
@@ -77,7 +84,7 @@ const (
 var InvertedOperatorClasses = []OperatorClass{
 	{10064, 2745, "array_ops", "anyarray", true}, {10090, 4036, "jsonb_ops", "jsonb", true},
 	{10091, 4037, JSONPathClassName, "jsonb", false}, {10073, 3659, "tsvector_ops", "tsvector", true},
-	{10200, 10200, TrigramClassName, "text", false},
+	{10200, 10200, TrigramClassName, "text", false}, {10303, 10303, "gin_hstore_ops", "hstore", true},
 }
 
 // GetMethodName returns the name of the access method of x.
@@ -94,5 +101,6 @@ func (x *Index) FindOperatorClass(position int, t types.Type) OperatorClass {
 	if x.IsInverted {
 		classes = InvertedOperatorClasses
 	}
-	return findOperatorClass(classes, cmp.Or(x.Columns[position].OperatorClass, GetDefaultOperatorClass(t).Name))
+	defaultName := strings.Replace(GetDefaultOperatorClass(t).Name, "btree", x.GetMethodName(), 1)
+	return findOperatorClass(classes, cmp.Or(x.Columns[position].OperatorClass, defaultName))
 }

@@ -57,6 +57,10 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 	switch {
 	case t.IsBitString():
 		return appendBitStringBinary(buffer, v.Text())
+	case t.OID == HstoreOID:
+		return appendHstoreBinary(buffer, v)
+	case t.IsNetwork():
+		return appendNetworkBinary(buffer, t, v.Network())
 	case t.OID == TSVectorOID:
 		return v.TextVector().AppendBinary(buffer)
 	case t.OID == TSQueryOID:
@@ -181,6 +185,10 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 		return NewChar(data[0]), nil
 	case BitOID, VarbitOID:
 		return parseBitStringBinary(t, data)
+	case HstoreOID:
+		return parseHstoreBinary(data)
+	case InetOID, CIDROID:
+		return parseNetworkBinary(t, data)
 	case TSVectorOID:
 		return convertTextSearchInput(data, textsearch.DecodeVector, NewTextVector)
 	case TSQueryOID:

@@ -17,9 +17,11 @@ const (
 	OidVectorOID          OID = 30
 	JSONOID               OID = 114
 	NodeTreeOID           OID = 194
+	CIDROID               OID = 650
 	Float4OID             OID = 700
 	Float8OID             OID = 701
 	UnknownOID            OID = 705
+	InetOID               OID = 869
 	ACLItemOID            OID = 1033
 	BPCharOID             OID = 1042
 	VarcharOID            OID = 1043
@@ -57,6 +59,9 @@ const (
 	RegRoleOID            OID = 4096
 	AnyCompatibleOID      OID = 5077
 	AnyCompatibleArrayOID OID = 5078
+	// HstoreOID has no fixed value in PostgreSQL. Drivers take any OID below 10,000 for that of a type they know.
+	HstoreOID      OID = 10300
+	hstoreArrayOID OID = 10301
 )
 
 // The built-in types, without modifiers. Char is the one-byte "char"; BPChar is character(n).
@@ -76,6 +81,7 @@ var (
 	XID                = newType(XIDOID)
 	OidVector          = newType(OidVectorOID)
 	JSON               = newType(JSONOID)
+	CIDR               = newType(CIDROID)
 	Float4             = newType(Float4OID)
 	Float8             = newType(Float8OID)
 	Unknown            = newType(UnknownOID)
@@ -105,6 +111,7 @@ var (
 	RegRole            = newType(RegRoleOID)
 	AnyCompatible      = newType(AnyCompatibleOID)
 	AnyCompatibleArray = newType(AnyCompatibleArrayOID)
+	Hstore             = newType(HstoreOID)
 
 	Int8Array = newType(1016)
 	TextArray = newType(1009)
@@ -122,6 +129,7 @@ const (
 	CompositeCategory Category = 'C'
 	DateTimeCategory  Category = 'D'
 	EnumCategory      Category = 'E'
+	NetworkCategory   Category = 'I'
 	NumericCategory   Category = 'N'
 	PseudoCategory    Category = 'P'
 	StringCategory    Category = 'S'
@@ -163,9 +171,11 @@ var scalarInfos = []Info{
 	{OidVectorOID, "oidvector", "oidvector", -1, ArrayCategory, ArrayKind, 0, OidOID, false},
 	{JSONOID, "json", "json", -1, UserCategory, StringKind, 199, 0, false},
 	{NodeTreeOID, "pg_node_tree", "pg_node_tree", -1, InternalCategory, StringKind, 0, 0, false},
+	{CIDROID, "cidr", "cidr", -1, NetworkCategory, StringKind, 651, 0, false},
 	{Float4OID, "float4", "real", 4, NumericCategory, FloatKind, 1021, 0, false},
 	{Float8OID, "float8", "double precision", 8, NumericCategory, FloatKind, 1022, 0, true},
 	{UnknownOID, "unknown", "unknown", -2, UnknownCategory, StringKind, 0, 0, false},
+	{InetOID, "inet", "inet", -1, NetworkCategory, StringKind, 1041, 0, true},
 	{ACLItemOID, "aclitem", "aclitem", 12, UserCategory, StringKind, 1034, 0, false},
 	{BPCharOID, "bpchar", "character", -1, StringCategory, PaddedStringKind, 1014, 0, false},
 	{VarcharOID, "varchar", "character varying", -1, StringCategory, StringKind, 1015, 0, false},
@@ -203,6 +213,7 @@ var scalarInfos = []Info{
 	{RegRoleOID, "regrole", "regrole", 4, NumericCategory, IntKind, 4097, 0, false},
 	{AnyCompatibleOID, "anycompatible", "anycompatible", 4, PseudoCategory, NullKind, 0, 0, false},
 	{AnyCompatibleArrayOID, "anycompatiblearray", "anycompatiblearray", -1, PseudoCategory, NullKind, 0, 0, false},
+	{HstoreOID, "hstore", "hstore", -1, UserCategory, JSONBKind, hstoreArrayOID, 0, false},
 }
 
 var (
@@ -211,7 +222,7 @@ var (
 	allInfos, infoByOID, infoByName = indexInfos()
 )
 
-func indexInfos() (all []*Info, byOID [AnyCompatibleArrayOID + 1]*Info, byName map[string]*Info) {
+func indexInfos() (all []*Info, byOID [hstoreArrayOID + 1]*Info, byName map[string]*Info) {
 	for i := range scalarInfos {
 		scalar := &scalarInfos[i]
 		all = append(all, scalar)

@@ -67,7 +67,9 @@ func AppendSortKey(buffer []byte, v Value, order KeyOrder) []byte {
 
 // HasOrderedKeys reports whether the stored keys of t sort as Compare does. PostgreSQL sorts the jsonb
 // document [] before all others, but the stored format has it among the arrays.
-func (t Type) HasOrderedKeys() bool { return !t.Contains(JSONB.Is) }
+func (t Type) HasOrderedKeys() bool {
+	return !t.Contains(func(part Type) bool { return part.Info().Kind == JSONBKind })
+}
 
 func isEmptyJSONArray(v Value) bool { return v.kind == JSONBKind && v.Text() == "[]" }
 

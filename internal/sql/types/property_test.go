@@ -234,16 +234,38 @@ func FuzzDecoders(f *testing.F) {
 		if v, _, err := DecodeKey(data, sqlType); err == nil {
 			FormatText(nil, sqlType, v)
 		}
-		checkStable := func(v Value, err error) {
-			if err != nil {
-				return
-			}
-			text := FormatText(nil, sqlType, v)
-			if again, err := ParseText(nil, sqlType, text); err != nil || !Equal(v, again) {
-				t.Fatalf("%s input %q prints as %q, which parses as %q, %v", sqlType, data, text, FormatText(nil, sqlType, again), err)
-			}
-		}
-		checkStable(ParseText(nil, sqlType, string(data)))
-		checkStable(ParseBinary(nil, sqlType, data))
+		checkStableInput(t, sqlType, data)
 	})
+}
+
+func FuzzNetworkAndHstoreInput(f *testing.F) {
+	seeds := map[string]string{"inet": "::1.2.3.4/64", "cidr": "10.1/16", "hstore": `a=>NULL, "b \"c"=>d`}
+	for name, text := range seeds {
+		v, err := ParseText(nil, mustLookup(name), text)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add([]byte(text))
+		f.Add(AppendBinary(nil, mustLookup(name), v))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for name := range seeds {
+			checkStableInput(t, mustLookup(name), data)
+		}
+	})
+}
+
+// checkStableInput checks that each value which data denotes, in either format, has a text format that denotes it too.
+func checkStableInput(t *testing.T, sqlType Type, data []byte) {
+	checkStable := func(v Value, err error) {
+		if err != nil {
+			return
+		}
+		text := FormatText(nil, sqlType, v)
+		if again, err := ParseText(nil, sqlType, text); err != nil || !Equal(v, again) {
+			t.Fatalf("%s input %q prints as %q, which parses as %q, %v", sqlType, data, text, FormatText(nil, sqlType, again), err)
+		}
+	}
+	checkStable(ParseText(nil, sqlType, string(data)))
+	checkStable(ParseBinary(nil, sqlType, data))
 }

@@ -111,6 +111,10 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 		return parseTextSearchObject(t, text)
 	case BitOID, VarbitOID:
 		return parseBitString(text)
+	case InetOID, CIDROID:
+		return parseNetwork(t, text)
+	case HstoreOID:
+		return parseHstore(text)
 	case LSNOID:
 		return parseLSN(text)
 	case XIDOID:

@@ -41,6 +41,10 @@ func AppendText(buffer []byte, env *Env, t Type, v Value) []byte {
 	switch {
 	case t.OID == ByteaOID:
 		return hex.AppendEncode(append(buffer, `\x`...), v.Bytes())
+	case t.OID == HstoreOID:
+		return appendHstoreText(buffer, v)
+	case t.IsNetwork():
+		return append(buffer, FormatNetwork(t, v.Network())...)
 	case t.OID == TSVectorOID:
 		return v.TextVector().AppendText(buffer)
 	case t.OID == CharOID && v.Text() >= "\x80":

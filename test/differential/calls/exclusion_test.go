@@ -42,6 +42,7 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 		reason: "an empty int2vector equals an empty array",
 		query:  `(?s)''::int2vector.*'\{\}'|'\{\}'.*''::int2vector`, expected: `^(_int2|int4) `, actual: `^(_int2|int4) `,
 	},
+	{reason: "a syntax error in an hstore is 42601, as from PostgreSQL 16 on", expected: `^error XX000`, actual: `^error 42601 .* hstore`},
 	{reason: "an OID that names no text search object is 42704", actual: `^error 42704 reg(config|dictionary) with OID`},
 	{
 		reason: "vectors and queries sort by their stored bytes, and queries with other weights or prefixes differ",

@@ -59,7 +59,7 @@ func startPostgres(t *testing.T) func(*testing.T) *pgconn.PgConn {
 	}
 	config.Database = "unicode"
 	if err := connect(t).Exec(t.Context(), `CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp";
-		CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent`).Close(); err != nil {
+		CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent; CREATE EXTENSION hstore`).Close(); err != nil {
 		t.Fatal(err)
 	}
 	createTypes(t, connect(t))

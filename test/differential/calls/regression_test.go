@@ -28,7 +28,7 @@ func runQuery(t testing.TB, connection *pgconn.PgConn, query string) outcome {
 	var parts []string
 	for _, field := range last.FieldDescriptions {
 		columnType, isBuiltIn := types.FromOID(field.DataTypeOID)
-		if isBuiltIn {
+		if isBuiltIn && !columnType.Is(types.Hstore) && !columnType.Element().Is(types.Hstore) { // PostgreSQL has no fixed OID for it.
 			parts = append(parts, columnType.Name())
 		}
 	}

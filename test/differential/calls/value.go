@@ -21,7 +21,7 @@ var (
 	elementTypes = append(lookupTypes(`int4 int4 int4 text text text int2 int8 numeric float4 float8 bool varchar
 		bpchar bytea uuid date time timestamp timestamptz interval json jsonb`), moodType)
 	castTypes = append(lookupTypes(`int2 int4 int8 numeric float4 float8 bool text varchar bpchar char name bytea uuid
-		date time timestamp timestamptz interval json jsonb jsonpath tsvector tsquery bit varbit oid xid int2vector oidvector
+		date time timestamp timestamptz interval json jsonb jsonpath tsvector tsquery bit varbit inet cidr hstore oid xid int2vector oidvector
 		int2[] int4[] int8[] numeric[] float8[] text[] varchar[] bool[] jsonb[] date[] oid[]`), moodType, pairType)
 )
 
@@ -93,6 +93,13 @@ func (g *generator) generateText(t types.Type) string {
 		})
 	case types.UUIDOID:
 		return fmt.Sprintf("%08x-0000-4000-A000-%012x", pick(g, 0, math.MaxUint32, g.Uint32()), g.IntN(2))
+	case types.InetOID, types.CIDROID:
+		return g.generateNetwork(t)
+	case types.HstoreOID:
+		return generateList(g.IntN(4), pick(g, ",", " , "), func() string {
+			return pick(g, "a", "b", "aa", `""`, `"a b"`, `\=\"`, "null") + pick(g, "=>", " => ") +
+				pick(g, "1", "a", "NULL", `"NULL"`, `""`, `=>`, `"`+elementEscaper.Replace(g.generateString())+`"`)
+		})
 	case types.LSNOID:
 		return g.pickWord("0/0 0/1 0/FFFFFFFF 1/0 16/b374d848 7FFFFFFF/FFFFFFFF 80000000/0 FFFFFFFF/FFFFFFFF")
 	case types.DateOID, types.TimeOID, types.TimestampOID, types.TimestampTZOID:
