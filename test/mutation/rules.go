@@ -35,6 +35,7 @@ var mutations = slices.Concat(
 	absenceMutations,
 	roundTripMutations,
 	localityMutations,
+	emptySpanMutations,
 	schemaConflictMutations,
 	recyclingMutations,
 	globalMutations,

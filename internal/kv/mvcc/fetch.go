@@ -40,6 +40,8 @@ type storedPair struct {
 type storedPage struct {
 	pairs    []storedPair
 	boundary []byte
+	// cursor is that of the request, without an emptySpan at its start.
+	cursor protocol.Cursor
 }
 
 // Fetched is the stored half of a read. It is loaded without the mutex, so that a disk read delays
@@ -49,7 +51,12 @@ type Fetched struct {
 	Memory protocol.ReadMemory
 	// MaxRowBytes, unless zero, bounds the sum of the rows that are fetched by key. It exceeds any single row.
 	MaxRowBytes int
+	// SkipsEmptySpans promises a call of MaybeStopSkipping before each Scan below the timestamp of the Fetch.
+	SkipsEmptySpans bool
 
+	// emptySince is the highest since of the skipped spans, or zero. emptySpanEpoch precedes their lookup.
+	emptySince     hlc.Timestamp
+	emptySpanEpoch uint64
 	// epoch is zero unless the last Fetch succeeded.
 	epoch     uint64
 	isPinned  bool
@@ -78,7 +85,7 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 
 // Reset discards the fetched rows, and keeps Memory.
 func (f *Fetched) Reset() {
-	f.epoch, f.isPinned, f.chunks, f.rowBytes = 0, false, nil, 0
+	f.epoch, f.isPinned, f.chunks, f.rowBytes, f.emptySince = 0, false, nil, 0, 0
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages = recycleSlice(f.pages, maxReusedRows)
 	f.pairs = recycleSlice(f.pairs, maxReusedRows)
@@ -123,7 +130,8 @@ func (t *Table) Fetch(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor
 
 // IsCurrent reports whether fetched is loaded, and memory still has every version that it lacks.
 func (t *Table) IsCurrent(fetched *Fetched) bool {
-	return fetched.isPinned || fetched.epoch == t.epoch.Load()
+	hasCurrentSkips := fetched.emptySince == 0 || fetched.emptySpanEpoch == t.emptySpans.epoch.Load()
+	return fetched.isPinned || fetched.epoch == t.epoch.Load() && hasCurrentSkips
 }
 
 func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) error {
@@ -139,8 +147,12 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 		return err
 	}
 	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
-	for i := range cursors {
-		if err := fetched.fetchPage(reader, &cursors[i], overlays); err != nil {
+	fetched.emptySpanEpoch = t.emptySpans.epoch.Load()
+	for _, cursor := range cursors {
+		if pinned == nil {
+			cursor = fetched.skipEmptySpan(&t.emptySpans, cursor, timestamp)
+		}
+		if err := fetched.fetchPage(reader, &cursor, overlays); err != nil {
 			return err
 		}
 	}
@@ -148,7 +160,7 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 	switch {
 	case overlays == nil:
 	case pinned == nil:
-		err = t.fetchChunks(fetched, overlays, keys, cursors)
+		err = t.fetchChunks(fetched, overlays, keys)
 	default:
 		err = overlayView{overlays: overlays, chunks: reader, fetched: fetched}.applyToFetched(keys, cursors)
 	}
@@ -236,7 +248,11 @@ func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor, over
 	}
 	start := len(f.pairs)
 	f.builder = pageBuilder{remainingRows: max(cursor.Limit, 1), remainingBytes: max(f.pageBytes, 1)}
-	var page storedPage
+	page := storedPage{cursor: *cursor}
+	if cursor.Span.IsEmpty() {
+		f.pages = append(f.pages, page)
+		return nil
+	}
 	if overlays != nil {
 		page.boundary = overlays.findPageBoundary(*cursor)
 	}

@@ -35,6 +35,8 @@ type index struct {
 	// the order costs more than the rest of a write.
 	ordered      atomic.Pointer[keylist.List[*history]]
 	orderingOnce sync.Once
+	// hasEmptySpans is set once Table.emptySpans has had a span of the index.
+	hasEmptySpans atomic.Bool
 }
 
 func (i *index) buildOrder() {
@@ -96,6 +98,9 @@ func (t *Table) findHistory(key []byte) *history {
 
 func (t *Table) getOrCreateHistory(key []byte) *history {
 	parent := t.getOrCreateIndex(indexPrefix(key))
+	if parent.hasEmptySpans.Load() {
+		t.emptySpans.removeKeys(kvkey.Span{Start: key})
+	}
 	row := parent.histories.find(key)
 	if row == nil {
 		row = arena.NewObject[history](&t.slab)

@@ -59,6 +59,7 @@ func (t *Table) addOverlay(added *overlay) {
 	if added.isClear() || !slices.ContainsFunc(t.listOverlays(added.span), func(o *overlay) bool {
 		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
 	}) {
+		t.emptySpans.removeKeys(added.span)
 		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
 		t.publishedOverlays.Store(t.publishedOverlays.Load().add(added))
 	}
@@ -148,13 +149,15 @@ func (s *overlaySet) findPageBoundary(cursor protocol.Cursor) (boundary []byte) 
 }
 
 // fetchChunks loads the stored chunks that overlap the fetched rows and pages.
-func (t *Table) fetchChunks(fetched *Fetched, overlays *overlaySet, keys [][]byte, cursors []protocol.Cursor) (err error) {
+func (t *Table) fetchChunks(fetched *Fetched, overlays *overlaySet, keys [][]byte) (err error) {
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = t.fetchChunksOfSpan(fetched, overlays, kvkey.Span{Start: keys[i]})
 	}
-	for i := 0; i < len(cursors) && err == nil; i++ {
-		covered, _ := cursors[i].Split(fetched.pages[i].boundary)
-		err = t.fetchChunksOfSpan(fetched, overlays, covered)
+	for i := 0; i < len(fetched.pages) && err == nil; i++ {
+		page := &fetched.pages[i]
+		if covered, _ := page.cursor.Split(page.boundary); !covered.IsEmpty() {
+			err = t.fetchChunksOfSpan(fetched, overlays, covered)
+		}
 	}
 	return err
 }

@@ -57,7 +57,8 @@ type Table struct {
 	// epoch increases before versions leave memory.
 	epoch atomic.Uint64
 
-	pins pinSet
+	pins       pinSet
+	emptySpans emptySpanSet
 }
 
 // NewTable returns an empty table over store. Call Reset before any other method.
@@ -74,6 +75,7 @@ func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
 	t.publishedOverlays.Store(nil)
 	t.pins.retain(nil)
+	t.emptySpans.replaceSpans(nil)
 }
 
 // Newest returns a timestamp at or above every version.

@@ -1,0 +1,196 @@
+package mvcc
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
+	"regionsql/internal/testutil"
+)
+
+const queueKeyCount = 200
+
+// queueModel applies the same writes to a table and to a model.
+type queueModel struct {
+	table  *Table
+	random *rand.Rand
+	// writesByKey has the model of each of queueKeyCount keys.
+	writesByKey  [queueKeyCount]model
+	now, flushed hlc.Timestamp
+	intents      []*Intent
+	// skipCount counts the pages that have skipped a span.
+	skipCount int
+}
+
+func getKeyIndex(key []byte) int { return int(key[kvkey.IndexPrefixLength]) }
+
+func (q *queueModel) getRow(index int, timestamp hlc.Timestamp) kvrow.Row {
+	return q.writesByKey[index].getRow(newKey(index), timestamp)
+}
+
+func (q *queueModel) findIntent(index int) *Intent {
+	for _, intent := range q.intents {
+		if getKeyIndex(intent.Writes[0].Key) == index {
+			return intent
+		}
+	}
+	return nil
+}
+
+func (q *queueModel) newWrite(index int, isDeletion bool) protocol.Write {
+	write := protocol.Write{Key: newKey(index), Changed: kvrow.AllColumns}
+	if !isDeletion {
+		write.Value = kvrow.NewRow(nil).AppendInt(1, int64(q.now))
+	}
+	return write
+}
+
+func (q *queueModel) recordWrite(write protocol.Write) {
+	index := getKeyIndex(write.Key)
+	q.writesByKey[index] = append(q.writesByKey[index], timedWrite{write, q.now})
+}
+
+// applyRandomChange mostly deletes the first rows from a random key on.
+func (q *queueModel) applyRandomChange(t *testing.T) {
+	q.now += bucketWidth / hlc.Timestamp(1+q.random.IntN(8))
+	index := q.random.IntN(queueKeyCount)
+	var writes []protocol.Write
+	switch choice := q.random.IntN(20); {
+	case choice < 8:
+		for index = index / 50 * 50; index < queueKeyCount && len(writes) < 8; index++ {
+			if q.getRow(index, q.now) != nil && q.findIntent(index) == nil {
+				writes = append(writes, q.newWrite(index, true))
+			}
+		}
+	case choice < 11 && len(q.intents) > 0:
+		intent := q.intents[0]
+		if q.intents = q.intents[1:]; choice != 8 {
+			q.table.CommitIntent(intent, CommitOrder{Timestamp: q.now}, q.now)
+			q.recordWrite(intent.Writes[0])
+		}
+		q.table.RemoveIntent(intent)
+	case q.findIntent(index) != nil:
+	case choice < 13:
+		writes = append(writes, q.newWrite(index, false))
+	case choice < 16:
+		intent := &Intent{Writes: []protocol.Write{q.newWrite(index, false)}, Timestamp: q.now, IsGlobal: choice == 15}
+		q.intents = append(q.intents, intent)
+		q.table.AddIntent(intent)
+	case choice < 19:
+		var run []protocol.Write
+		for ; index < queueKeyCount && len(run) < 30 && q.findIntent(index) == nil; index++ {
+			run = append(run, q.newWrite(index, choice == 18))
+			q.recordWrite(run[len(run)-1])
+		}
+		q.table.Install(buildInlineRuns(run, len(run), q.now), q.now, q.now)
+	default:
+		q.flushed = max(q.flushed, (q.now/bucketWidth-hlc.Timestamp(1+q.random.IntN(20)))*bucketWidth)
+		flushAndRewrite(t, q.table, q.flushed)
+	}
+	for _, write := range writes {
+		q.recordWrite(write)
+	}
+	q.table.Install(writes, q.now, q.now)
+}
+
+// checkRandomPage reads one page as a replica does: a change may follow the Fetch, and the timestamp may be lowered.
+func (q *queueModel) checkRandomPage(t *testing.T) {
+	first := q.random.IntN(queueKeyCount) / 25 * 25
+	span := kvkey.Span{Start: newKey(first), End: newKey(first + 1 + q.random.IntN(queueKeyCount-first))}
+	cursors := []protocol.Cursor{{Span: span, Limit: 1 + q.random.IntN(40), Reverse: q.random.IntN(8) == 0}}
+	fetched := Fetched{SkipsEmptySpans: true}
+	testutil.RequireNoError(t, q.table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp))
+	if q.random.IntN(3) == 0 {
+		q.applyRandomChange(t)
+	}
+	probe := Probe{Columns: kvrow.AllColumns, Timestamp: max(q.flushed, q.now-hlc.Timestamp(q.random.IntN(3))*4*bucketWidth)}
+	if fetched.MaybeStopSkipping(probe.Timestamp); !q.table.IsCurrent(&fetched) {
+		testutil.RequireNoError(t, q.table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp))
+	}
+	if fetched.emptySince != 0 {
+		q.skipCount++
+	}
+	page := q.table.Scan(&cursors[0], &fetched, 0, &probe)
+	covered, _ := cursors[0].Split(page.Boundary)
+	if covered.IsEmpty() || len(page.Pairs) > cursors[0].Limit {
+		t.Fatalf("cursor %v: got %d rows and the boundary %x", cursors[0], len(page.Pairs), page.Boundary)
+	}
+	rows := map[int]kvrow.Row{}
+	for _, pair := range page.Pairs {
+		rows[getKeyIndex(pair.Key)] = pair.Row
+	}
+	for index, writes := range q.writesByKey {
+		if !covered.Contains(newKey(index)) {
+			continue
+		}
+		if expected := q.getRow(index, probe.Timestamp); !bytes.Equal(rows[index], expected) {
+			t.Fatalf("key %d at %d: got %v, expected %v", index, probe.Timestamp, rows[index], expected)
+		}
+		isMissed := func(write timedWrite) bool {
+			return probe.LastChange < write.timestamp && write.timestamp <= probe.Timestamp
+		}
+		if slices.ContainsFunc(writes, isMissed) {
+			t.Fatalf("key %d at %d: LastChange %d precedes one of its writes", index, probe.Timestamp, probe.LastChange)
+		}
+		intent := q.findIntent(index)
+		if intent != nil && intent.Timestamp <= probe.Timestamp && probe.Blocker == nil && !probe.MetGlobalIntent {
+			t.Fatalf("key %d at %d: the scan has missed an intent", index, probe.Timestamp)
+		}
+	}
+}
+
+func TestScansThatSkipEmptySpansMatchModel(t *testing.T) {
+	const seedCount, stepCount = 20, 400
+	skipCount := 0
+	for seed := range uint64(seedCount) {
+		q := queueModel{table: openTable(t), random: rand.New(rand.NewPCG(seed, 0)), now: bucketWidth}
+		for index := range queueKeyCount {
+			q.recordWrite(q.newWrite(index, false))
+			q.table.Install([]protocol.Write{q.newWrite(index, false)}, q.now, q.now)
+		}
+		for range stepCount {
+			q.applyRandomChange(t)
+			q.checkRandomPage(t)
+			q.checkRandomPage(t)
+		}
+		skipCount += q.skipCount
+	}
+	if expected := seedCount * stepCount / 10; skipCount < expected {
+		t.Errorf("%d pages skipped a span, expected at least %d", skipCount, expected)
+	}
+}
+
+func TestDequeueReadsFewPagesHoweverManyRowsAreDeleted(t *testing.T) {
+	const rowCount, maxPagesPerDequeue = 2000, 2
+	table, writes := openTable(t), make([]protocol.Write, rowCount)
+	for number := range writes {
+		writes[number] = protocol.Write{Key: newBenchmarkKey(1, uint64(number)), Changed: kvrow.AllColumns, Value: kvrow.NewRow(nil)}
+	}
+	table.Install(writes, bucketWidth, bucketWidth)
+	now := 2 * bucketWidth
+	flushAndRewrite(t, table, now)
+	pageCount := 0
+	for _, write := range writes {
+		now += bucketWidth / 50
+		cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(write.Key[:kvkey.IndexPrefixLength]), Limit: 1}}
+		var page protocol.Page
+		for ; len(page.Pairs) == 0; pageCount++ {
+			fetched := Fetched{SkipsEmptySpans: true}
+			testutil.RequireNoError(t, table.Fetch(&fetched, nil, cursors, now))
+			page = table.Scan(&cursors[0], &fetched, 0, &Probe{Columns: kvrow.AllColumns, Timestamp: now})
+			_, cursors[0].Span = cursors[0].Split(page.Boundary)
+		}
+		if !bytes.Equal(page.Pairs[0].Key, write.Key) {
+			t.Fatalf("the first row has the key %x, expected %x", page.Pairs[0].Key, write.Key)
+		}
+		table.Install([]protocol.Write{{Key: write.Key, Changed: kvrow.AllColumns}}, now, now)
+	}
+	if pageCount > maxPagesPerDequeue*rowCount {
+		t.Errorf("%d dequeues read %d pages, expected at most %d each", rowCount, pageCount, maxPagesPerDequeue)
+	}
+}

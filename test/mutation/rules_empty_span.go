@@ -1,0 +1,17 @@
+package main
+
+const emptySpanTest = "TestScansThatSkipEmptySpansMatchModel"
+
+// emptySpanMutations remove the conditions under which a scan may skip deleted rows.
+var emptySpanMutations = []mutation{
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/index.go", "if parent.hasEmptySpans.Load() {", "if false {"},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/overlay.go", "t.emptySpans.removeKeys(added.span)", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "s.epoch.Add(1)", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", " || len(row.intents.writes) > 0", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", " || row.globalIntentCount > 0", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "since = max(since, o.timestamp)", "_ = o"},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "added.since = max(added.since, known.since)", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if f.emptySince > timestamp {", "if false {"},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/read.go", "probe.LastChange = max(probe.LastChange, fetched.emptySince)", ""},
+	{integrationPackage, "TestDequeuesSkipOnlyDeletedRows", "kv/replica/read.go", "r.fetched.MaybeStopSkipping(timestamp)", ""},
+}
