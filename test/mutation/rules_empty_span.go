@@ -13,5 +13,6 @@ var emptySpanMutations = []mutation{
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "added.since = max(added.since, known.since)", ""},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if f.emptySince > timestamp {", "if false {"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/read.go", "probe.LastChange = max(probe.LastChange, fetched.emptySince)", ""},
-	{integrationPackage, "TestDequeuesSkipOnlyDeletedRows", "kv/replica/read.go", "r.fetched.MaybeStopSkipping(timestamp)", ""},
+	{"kv/regional", "TestStaleScanSkipsNoRowThatWasDeletedAfterItsTimestamp", "kv/replica/read.go",
+		"r.fetched.MaybeStopSkipping(timestamp)", ""},
 }
