@@ -17,7 +17,7 @@ The objective was twice PostgreSQL's time. Calls of PL/pgSQL meet it. Inserts, w
 | Dequeue by `UPDATE` | 979 | 7,616 |
 
 The queues had just been filled by one large `INSERT`, whose rows stay in an overlay for a while. In a profile of the `DELETE` case, 39% of the CPU time
-went to applying whole chunks of it to each page of a scan. The figures are from after a forward scan was made to stop at its limit. The remaining cost was not profiled.
+went to applying whole chunks of it to each page of a scan. The figures are from after a forward scan was made to stop at its limit. [The deleted rows](../design/skip-locked.md#dequeued-rows) were the remaining cost.
 
 `TestApplications -five-regions` passed once with all six applications. Most of these times are migrations:
 graphile-worker 80 s, pg-boss 81 s, River 54 s, DBOS 221 s, MikroORM 16 s and ent 7 s.
