@@ -14,9 +14,11 @@ import (
 
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 func startSingleNode(t *testing.T) (url string, connection *pgx.Conn) {
+	testutil.SkipIfShort(t, "the test starts a node")
 	node := servertest.StartOnLoopback(t, server.Config{DataDirectory: t.TempDir(), SingleNode: true})
 	return servertest.GetSQLURL(node), servertest.ConnectOnLoopback(t, node)
 }

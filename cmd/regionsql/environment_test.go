@@ -29,6 +29,7 @@ var servingPattern = regexp.MustCompile(`msg=serving .*sql=(\S+) http=(\S+)`)
 
 // startNodeProcess starts a node that may open 256 files.
 func startNodeProcess(t *testing.T, dataDirectory string) *nodeProcess {
+	testutil.SkipIfShort(t, "the test starts a node")
 	node := &nodeProcess{Cmd: exec.CommandContext(t.Context(), "sh", "-c", `ulimit -n 256 && exec "$0" "$@"`,
 		os.Args[0], "start", "--single-node", "--insecure", "--data-dir", dataDirectory,
 		"--sql-listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0")}

@@ -12,6 +12,7 @@ import (
 
 // With two regions of one node, the loss of a disk takes the quorum of the global group too.
 func TestRegionCommandsRecoverAWipedRegion(t *testing.T) {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	t.Chdir(t.TempDir())
 	const regions = `{"regions": ["east", "West"], "rtt_ms": {"east": {"West": 20}}}`
 	testutil.RequireNoError(t, os.WriteFile("topology.json", []byte(regions), 0o600))

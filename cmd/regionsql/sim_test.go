@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/client"
 )
 
@@ -25,6 +26,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestSimulatedClusterSurvivesFaultsAndRestart(t *testing.T) {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	t.Chdir(t.TempDir())
 	if err := os.WriteFile("topology.json", []byte(`{"regions": ["a", "b"], "rtt_ms": {"a": {"b": 20}}}`), 0o600); err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/client"
 )
 
@@ -50,6 +51,7 @@ func TestWorkloadCommandsRejectBadArguments(t *testing.T) {
 }
 
 func TestKeptDemoServesOtherWorkloads(t *testing.T) {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	findClusterPath := redirectTemporaryClusters(t)
 	output := executeCommandLine(t, "demo --keep --duration 2s"+smallShopFlags)
 	defer executeCommandLine(t, "sim stop --dir "+filepath.Dir(findClusterPath()))
@@ -68,6 +70,7 @@ func TestKeptDemoServesOtherWorkloads(t *testing.T) {
 }
 
 func TestInterruptedDemoLeavesNothingBehind(t *testing.T) {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	findClusterPath := redirectTemporaryClusters(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	done := make(chan error, 1)

@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
+	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/memnet"
@@ -81,6 +82,7 @@ func runCluster(t *testing.T, seed uint64, regionSizes []int, test func(*testing
 }
 
 func newCluster(t testing.TB, seed uint64, regionSizes []int) *cluster {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: memnet.New(seed), maxOffset: maxClockOffset,
 		topology: &topology.Topology{Nodes: map[clusterid.NodeID]*topology.Node{}, Groups: map[clusterid.GroupID]*topology.Group{}},

@@ -65,6 +65,7 @@ func writeNextOverlay(t *testing.T) string {
 func TestNextReleaseOverlayApplies(t *testing.T) { writeNextOverlay(t) }
 
 func buildBinary(t *testing.T, buildFlags ...string) string {
+	testutil.SkipIfShort(t, "the test builds the server")
 	path := filepath.Join(t.TempDir(), "regionsql")
 	arguments := append(append([]string{"build", "-buildvcs=false", "-o", path}, buildFlags...), "regionsql/cmd/regionsql")
 	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {

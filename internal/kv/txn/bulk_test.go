@@ -342,9 +342,12 @@ func TestOrderedInsertFindsCommittedAndOwnRowsAndLocksItsKeys(t *testing.T) {
 			c.Fatal("the second insert did not wait for the locks of the first")
 		}
 		first.commit()
+		waiting := <-rowCounts
+		// While the second insert has its locks, the third would read each key instead of the span.
+		time.Sleep(time.Second)
 		third := c.begin(2)
 		defer third.Rollback()
-		if waiting, later := <-rowCounts, third.lockInsertedKeys(0, 1); waiting != 1 || later != 1 {
+		if later := third.lockInsertedKeys(0, 1); waiting != 1 || later != 1 {
 			c.Fatalf("got %d and %d rows, expected the committed one", waiting, later)
 		}
 	})

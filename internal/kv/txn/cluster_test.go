@@ -18,6 +18,7 @@ import (
 	"regionsql/internal/kv/txn"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/storage"
+	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/memnet"
 	"regionsql/internal/transport/transporttest"
@@ -73,6 +74,7 @@ func runCluster(t *testing.T, skews map[clusterid.NodeID]time.Duration, test fun
 }
 
 func startCluster(t testing.TB, skews map[clusterid.NodeID]time.Duration) *testCluster {
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	c := &testCluster{TB: t, network: memnet.New(1), topology: newTopology(),
 		nodes: map[clusterid.NodeID]*testNode{}, logs: map[clusterid.GroupID]*scriptedLog{}}
 	for id, node := range c.topology.Nodes {

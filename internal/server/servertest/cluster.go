@@ -24,6 +24,7 @@ import (
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
+	"regionsql/internal/testutil"
 	"regionsql/internal/transport/memnet"
 )
 
@@ -100,6 +101,7 @@ func Start(t testing.TB, options Options) *Cluster {
 // StartUninitialized returns a cluster whose nodes wait for server.Initialize.
 func StartUninitialized(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	testutil.SkipIfShort(t, "the test starts a cluster")
 	if options.Regions == nil {
 		options.Regions = []string{"us-east", "us-west", "eu-west"}
 	}
