@@ -61,7 +61,8 @@ func (p *joinPlanner) search() path {
 }
 
 // listCandidates returns the remaining relations. Those that a condition connects with left come first, so that a
-// search that is cut short forms no cross product.
+// search that is cut short forms no cross product. A lateral relation that can follow left precedes every cross product,
+// which would multiply its executions.
 func (p *joinPlanner) listCandidates(left *partialJoin) []*relation {
 	joinedSlots := p.slots.Subtract(left.missingSlots)
 	var connectedSlots []int
@@ -73,6 +74,12 @@ func (p *joinPlanner) listCandidates(left *partialJoin) []*relation {
 	connected, others := partitionSlice(left.remaining, func(r *relation) bool {
 		return slices.ContainsFunc(connectedSlots, r.slots.Contains)
 	})
+	isLateral := func(r *relation) bool {
+		return r.outerSlots.Overlaps(joinedSlots) && !r.listDependencies().Overlaps(left.missingSlots)
+	}
+	if slices.ContainsFunc(left.remaining, isLateral) {
+		others = filterSlice(others, func(r *relation) bool { return r.listDependencies().Overlaps(joinedSlots) })
+	}
 	return append(connected, others...)
 }
 
