@@ -301,7 +301,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Retries were refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | The start of a run needs at most two scans |
 | [A forwarded statement was refused late after a heal](late-refusal-after-handshake.md) | It waits for its connection at the gateway, within the timeout |
 | [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
-| [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |
+| [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | The scripts and their corrections |
+| [A lateral subquery ran once per row of a cross product](lateral-join-forms-cross-product.md) | A lateral relation precedes every cross product |
 | [`LOCK TABLE` failed a reader after an unrelated schema change](table-lock-fails-reader-after-ddl.md) | The objects that it uses are checked instead |
 | [An exempt row failed the deferred check of another](undone-deferred-violation-fails-commit.md) | Only rows that the transaction has written count |
 | [An upsert checked the deferred key of a row that it skips](upsert-checks-deferred-key-of-skipped-row.md) | The restart covers the checks of the commit |

@@ -18,3 +18,25 @@ The minority of `known-W3-cut-off-minority` still splits the cluster [until the 
 
 A refused `COPY` keeps its staged rows on the disks for about a minute (two runs). In a third, with four refused loads a minute apart on a loaded machine, a voter still had only
 230 of 2,000 MiB free a minute after the last. That was not repeated.
+
+## On 03a55d14
+
+All 165 Python scripts ran once, on a machine with a load average of up to 190. 138 passed, and nine showed [known issues](../../docs/known-issues.md): `known-B3`, `known-B4`, `known-B8`,
+`known-F11`, `known-H4`, `known-H6`, `known-H7`, `known-H21` and `scan-work-counts-as-unavailability`. The other 18 pass with [this patch](corrected-reproductions.patch) (`patch -p1` in the scripts' directory).
+It replaces the copies above, which were not kept. It was not run on the commits that had the bugs, which lack the new flags.
+
+| Scripts | Why the original is wrong | What the copy requires |
+| --- | --- | --- |
+| `setval-commits-on-stale-read`, `pipeline-conflict-is-not-retried`, `decommission-deletes-last-copy`, `known-W4-index-and-constraints`, `bulk-rewrite-fills-disk` | As above | As above |
+| `known-H13-direct-commit-blocks-healthy-rows`, `direct-commit-half-aborted` | `direct_commit` is removed. | The same result from ordinary cross-region commits. |
+| `corrected-duplicate-breaks-unique-index`, `expression-error-stops-index-repair`, `known-W1-serial-duplicate`, `known-W4-index-and-constraints`, `restarted-voter-counts-as-no-copy`, `stale-copy-overrides-newer-backup` | The recovery of an unexported table is refused by default. | The same result with `--accept-partial-transactions`. |
+| `known-L4-global-partial-commits`, `known-L5-restart-drops-rows`, `old-voters-restart-within-reach` | `region recover global` needs the names of the lost regions. | The same result with `--destroyed`. |
+| `known-W2-column-identifier-reuse` | Both. | The same result with both flags. |
+| `known-L6-mixed-sources` | It crashes on the refusal that is the fix. | Consistent tables, or `55000` and a table that stays unavailable. With the flag the tables still disagree, as documented. |
+| `known-W3-cut-off-minority` | The same. | The refusal, and equal prices after the heal. A false `--destroyed` remains a known issue. |
+
+`partial-count-omits-lagging-copy` and `global-recovery-revives-stale-index` now pass unchanged. Eight of the nine SQL scripts had their expected results. The ninth was a
+[cross product below a lateral subquery](lateral-join-forms-cross-product.md).
+
+In one of two runs of `restarted-voter-counts-as-no-copy`, the refused plan described the intact voter with `it lacks rows that were being moved`, 10 s after the move. The other run, with the flag,
+printed a timestamp and kept every row. The cause was not found.

@@ -35,3 +35,4 @@
 | [Feeds, backups, routines and reads together under faults](feature-interactions.md) | The promises of those features, checked by separate clients |
 | [Why cross-region checkouts exceed 750 ms](cross-region-tail.md) | Retries after a price change, and why short trials miss |
 | [Routines, triggers and queues](routines.md) | Their speed against PostgreSQL; job queues on five regions |
+| [Restores of an archive under the shop's load](archive-restores.md) | 40 restored moments, a region from a backup, and the search for credentials |
