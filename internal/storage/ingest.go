@@ -20,9 +20,10 @@ func (b *Batch) CountBytes() int { return b.batch.Len() }
 // enter the last level, and is compacted with them.
 func (b *Batch) EndTable() { b.tableEnds = append(b.tableEnds, int(b.batch.Count())) }
 
-// Ingest is Commit for a large batch of Put and Delete in increasing key order. It writes the batch as
+// Ingest is Commit for a large batch without DeleteSpan, in increasing key order. It writes the batch as
 // tables, which spares the rows the memtable and most compactions. Such a table survives a crash
-// that loses earlier batches, so Ingest first makes the flush of versions through flushedThrough durable.
+// that loses earlier batches, so Ingest first makes those durable unless State.FlushedThrough is durable through flushedThrough.
+// SetFlushedThrough sorts before all rows.
 func (b *Batch) Ingest(flushedThrough hlc.Timestamp) error {
 	if b.err == nil {
 		b.err = b.store.ensureVersionsAreDurable(flushedThrough)
@@ -73,9 +74,12 @@ func (b *Batch) writeTable(contents *batchrepr.Reader, changeCount int) (path st
 			b.store.Yield()
 		}
 		// This process encoded the contents.
-		if kind, key, value, _, _ := contents.Next(); kind == pebble.InternalKeyKindDelete {
+		switch kind, key, value, _, _ := contents.Next(); kind {
+		case pebble.InternalKeyKindDelete:
 			err = writer.Delete(key)
-		} else {
+		case pebble.InternalKeyKindMerge:
+			err = writer.Merge(key, value)
+		default:
 			err = writer.Set(key, value)
 		}
 	}

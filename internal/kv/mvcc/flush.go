@@ -59,11 +59,11 @@ func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	return nil
 }
 
-// flushStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
+// flushStep writes one atomic batch, which ends at through, at the first clear or overlay before it, or at the last ingested run.
 func (t *Table) flushStep(through hlc.Timestamp) error {
 	earlierOverlays := t.listFlushedOverlays()
-	buckets, clears, overlays := t.takeFlushWork(through)
-	if len(buckets)+len(clears)+len(overlays) == 0 {
+	buckets, clears, overlays, ingested := t.takeFlushWork(through)
+	if len(buckets)+len(clears)+len(overlays)+len(ingested) == 0 {
 		return nil
 	}
 	through = t.flushed
@@ -80,9 +80,21 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	}
 
 	batch, reader := t.store.NewBatch(), t.store.NewAscendingReader()
-	thresholds, err := t.writeNetChanges(batch, reader, rows, through)
+	batch.SetFlushedThrough(through)
+	thresholds, commit := map[indexPrefix]hlc.Timestamp{}, batch.Commit
+	writeRows := func(rows []bucketEntry) error { return t.writeNetChanges(batch, reader, rows, through, thresholds) }
+	var err error
+	if len(ingested) == 0 {
+		err = writeRows(rows)
+	} else {
+		err = t.writeRuns(batch, ingested, removeChunkEntries(rows, ingested), writeRows)
+		commit = func() error { return batch.Ingest(through) }
+	}
 	if err := errors.Join(err, reader.Close()); err != nil {
 		return err
+	}
+	for _, o := range ingested {
+		thresholds[indexPrefix(o.span.Start)] = max(thresholds[indexPrefix(o.span.Start)], o.timestamp)
 	}
 	for _, span := range clears {
 		batch.DeleteSpan(span)
@@ -92,7 +104,6 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 		o.writeDescriptor(batch)
 		thresholds[indexPrefix(o.span.Start)] = through
 	}
-	batch.SetFlushedThrough(through)
 
 	// Thresholds rise before storage changes, and versions leave memory after it.
 	t.mutex.Lock()
@@ -100,10 +111,15 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 		t.getOrCreateIndex(prefix).threshold = threshold
 	}
 	t.mutex.Unlock()
-	if err := batch.Commit(); err != nil {
+	if err := commit(); err != nil {
 		return err
 	}
 	t.epoch.Add(1)
+	if len(ingested) > 0 {
+		t.mutex.Lock()
+		t.removeOverlays(func(o *overlay) bool { return !o.isStored && o.timestamp <= through })
+		t.mutex.Unlock()
+	}
 	t.trimHistories(rows, through)
 	t.flushedRows = recycleSlice(rows, maxReusedEntries)
 	t.mutex.Lock()
@@ -142,11 +158,10 @@ func (t *Table) isFlushedChunk(row bucketEntry) bool {
 	return row.replacements == nil && row.deltas == nil
 }
 
-// writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.
+// writeNetChanges adds one change for each of the sorted rows to batch, and raises thresholds to the newest timestamp in each index.
 func (t *Table) writeNetChanges(
-	batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp,
-) (map[indexPrefix]hlc.Timestamp, error) {
-	thresholds := map[indexPrefix]hlc.Timestamp{}
+	batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp, thresholds map[indexPrefix]hlc.Timestamp,
+) error {
 	var scratch arena.Arena[byte]
 	changes := make([]flushedChange, 0, flushChunkSize)
 	for chunk := range listChunks(rows) {
@@ -163,14 +178,14 @@ func (t *Table) writeNetChanges(
 		t.mutex.RUnlock()
 		for _, change := range changes {
 			if err := change.writeTo(batch, reader); err != nil {
-				return nil, err
+				return err
 			}
 			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
 		}
 		changes = changes[:0]
 		scratch.Reset()
 	}
-	return thresholds, nil
+	return nil
 }
 
 // trimHistories drops the versions at or below through from memory. rows has no duplicates, as it frees some.
@@ -197,12 +212,15 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 
 // takeFlushWork advances the flush timestamp, and returns what may have changed below it. A bucket is only
 // appended to, and only the flush frees its histories, so their entries and keys can be read without the mutex.
-func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kvkey.Span, overlays []*overlay) {
+func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kvkey.Span, overlays, ingested []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if ingested = t.selectIngestedRuns(through); len(ingested) > 0 {
+		through = ingested[len(ingested)-1].timestamp
+	}
 	for _, o := range t.overlays {
 		switch {
-		case o.isStored || o.timestamp > through:
+		case o.isStored || o.timestamp > through || len(ingested) > 0:
 		case o.isClear():
 			through, clears = o.timestamp, append(clears, o.span)
 		default:
@@ -217,7 +235,7 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, c
 			buckets = append(buckets, candidate.histories)
 		}
 	}
-	return buckets, clears, overlays
+	return buckets, clears, overlays, ingested
 }
 
 // findLastVersion returns the timestamp of the newest version at or below through, or zero.

@@ -26,6 +26,8 @@ type overlay struct {
 	// isRewritten marks the chunks that are known to be applied to storage. All below nextChunk are.
 	isRewritten               []atomic.Bool
 	rewrittenCount, nextChunk int
+	// inlineBytes is the size of the chunks that the run has carried, or zero if they were staged or loaded from storage.
+	inlineBytes int
 	// isStored is set once storage has the overlay's descriptor.
 	isStored bool
 }
@@ -34,6 +36,7 @@ func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
 	return &overlay{
 		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed, isMoved: write.IsMoved},
 		span:    write.GetSpan(), run: write.Run, isRewritten: make([]atomic.Bool, len(write.Run.ChunkStarts)),
+		inlineBytes: len(write.Value),
 	}
 }
 

@@ -174,8 +174,9 @@ func TestS15RestartBetweenRewriteAndDeletionOfChunks(t *testing.T) {
 		expected = append(expected, timedWrite{write, 2 * end})
 	}
 	installRun(table, run, 3, 2*end)
-	batch, reader := table.store.NewBatch(), table.store.NewAscendingReader()
-	err := errors.Join(table.Flush(3*end, nil), table.applyChunk(chunkID{table.overlays[0], 1}, reader, batch), reader.Close(), batch.Commit())
+	batch, flushErr := table.store.NewBatch(), table.Flush(3*end, nil)
+	chunk, _, err := table.store.Get(table.overlays[0].getChunkKey(1))
+	err = errors.Join(flushErr, err, table.applyChunk(chunkID{table.overlays[0], 1}, chunk, batch), batch.Commit())
 	table.Reset(3 * end)
 	if err = errors.Join(err, table.LoadOverlays()); err != nil || table.CountOverlays() != 1 {
 		t.Fatalf("got %d overlays and error %v, expected 1 overlay", table.CountOverlays(), err)

@@ -211,8 +211,12 @@ func (t *Table) rewriteChunks(chunks []chunkID, commit func(*storage.Batch) erro
 		if count > 0 && !chunks[count].overlay.sharesTableWith(chunks[count-1].overlay) {
 			rows.EndTable()
 		}
-		err = t.applyChunk(chunks[count], reader, rows)
-		deletions.Delete(chunks[count].overlay.getChunkKey(chunks[count].index))
+		key := chunks[count].overlay.getChunkKey(chunks[count].index)
+		var chunk []byte
+		if chunk, err = reader.Get(key); err == nil {
+			err = t.applyChunk(chunks[count], chunk, rows)
+		}
+		deletions.Delete(key)
 		t.store.Yield()
 	}
 	if err := errors.Join(err, reader.Close()); err != nil {
@@ -246,12 +250,8 @@ func (o *overlay) isWhollyRewritten() bool {
 	return !o.isClear() && o.rewrittenCount == len(o.isRewritten)
 }
 
-func (t *Table) applyChunk(id chunkID, chunks *storage.AscendingReader, batch *storage.Batch) error {
+func (t *Table) applyChunk(id chunkID, chunk []byte, batch *storage.Batch) (err error) {
 	o, index := id.overlay, id.index
-	chunk, err := chunks.Get(o.getChunkKey(index))
-	if err != nil {
-		return err
-	}
 	reader, buffer := protocol.ChunkReader{Rest: chunk, Key: make([]byte, 0, 64)}, make([]byte, 0, 1<<10)
 	hasChange := reader.Next()
 	write := func(stored kvrow.Row) {

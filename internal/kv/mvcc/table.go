@@ -32,6 +32,8 @@ type Table struct {
 
 	mutex *latch.Latch
 	store *storage.GroupStore
+	// minIngestedRunBytes is positive. Tests lower it.
+	minIngestedRunBytes int
 
 	// slab holds the histories and all that they own. No method returns memory of it.
 	slab    arena.Slab
@@ -63,7 +65,7 @@ type Table struct {
 
 // NewTable returns an empty table over store. Call Reset before any other method.
 func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
-	return &Table{mutex: mutex, store: store}
+	return &Table{mutex: mutex, store: store, minIngestedRunBytes: defaultMinIngestedRunBytes}
 }
 
 // Reset discards everything in memory. Storage is complete through flushed.
