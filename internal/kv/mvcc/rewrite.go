@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
@@ -240,10 +241,23 @@ func (t *Table) rewriteChunks(chunks []chunkID, commit func(*storage.Batch) erro
 	return chunks[count:], deletions.Commit()
 }
 
-// sharesTableWith is true for inline runs of one index. They are small, and usually have no rows between them.
+// sharesTableWith is true for adjacent inline runs, which are small. A table that spans other rows, or a gap that later
+// runs fill, is compacted with those.
 func (o *overlay) sharesTableWith(previous *overlay) bool {
-	return o == previous ||
-		o.isInline() && previous.isInline() && indexPrefix(o.span.Start) == indexPrefix(previous.span.Start)
+	return o == previous || o.isInline() && previous.isInline() && areAdjacent(previous.span, o.span)
+}
+
+// areAdjacent reports whether the gap between the disjoint spans is small beside their widths, with keys read as numbers.
+func areAdjacent(first, second kvkey.Span) bool {
+	const minWidthPerGap = 16
+	shared := 0
+	for shared < min(len(first.Start), len(second.End)) && first.Start[shared] == second.End[shared] {
+		shared++
+	}
+	measureWidth := func(start, end []byte) uint64 {
+		return keylist.Abbreviate(end[shared:]) - keylist.Abbreviate(start[shared:])
+	}
+	return shared >= kvkey.IndexPrefixLength && measureWidth(first.End, second.Start) <= measureWidth(first.Start, second.End)/minWidthPerGap
 }
 
 func (o *overlay) isWhollyRewritten() bool {

@@ -49,3 +49,18 @@ func BenchmarkFlushBesideOverlays(b *testing.B) {
 		}
 	}
 }
+
+func TestOnlySpansWithASmallGapAreAdjacent(t *testing.T) {
+	newSpan := func(index uint32, first, last uint64) kvkey.Span {
+		return kvkey.Span{Start: newBenchmarkKey(index, first), End: append(newBenchmarkKey(index, last), 0)}
+	}
+	first := newSpan(1, 60_000, 65_535)
+	for _, test := range []struct {
+		second   kvkey.Span
+		expected bool
+	}{{newSpan(1, 65_536, 70_000), true}, {newSpan(1, 65_600, 70_000), true}, {newSpan(1, 70_000, 75_000), false}, {newSpan(2, 0, 5000), false}} {
+		if areAdjacent(first, test.second) != test.expected {
+			t.Errorf("areAdjacent(%x, %x) = %t", first, test.second, !test.expected)
+		}
+	}
+}
