@@ -8,8 +8,8 @@ import (
 	"sort"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/clusterid"
 	"regionsql/internal/base/keylist"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
