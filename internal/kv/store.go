@@ -275,6 +275,8 @@ type Txn interface {
 	RequireSnapshot(ctx context.Context, requirement SnapshotRequirement) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
+	// CountQueueRestarts returns the number of restarts of the statement after a read with LocksFirstRows.
+	CountQueueRestarts() int
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.
 	StopLockingReads()
 	// CheckSchemaUse fails with 40001 if the deferred move of a RefreshedSnapshot would change a part of the schema
@@ -320,6 +322,8 @@ type ReadOptions struct {
 	// Predicate promises that the caller ignores the returned rows that do not match it. It uses only keys and Columns.
 	Predicate Predicate
 	Lock      LockPolicy
+	// LocksFirstRows marks the LockWait of a query with a LIMIT, whose restart will probably lock other rows.
+	LocksFirstRows bool
 	// AllowsHolds overrides that a lock implies AllColumns: a LockWait on a row with escrow holds that change
 	// none of Columns may neither wait for holds nor stop them.
 	AllowsHolds bool

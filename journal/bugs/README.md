@@ -254,7 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A reading block failed on a change after its uncertainty limit](reader-moved-past-uncertainty-limit.md) | Its snapshot moves only to the limit |
 | [A locking cursor skipped a row that only another session had changed](locking-cursor-skipped-unchanged-row.md) | Only the write buffer decides |
 | [Three regressions of read views](read-view-regressions.md) | A cursor keeps its catalog, sorts a locking subquery, and locks first on a retry |
-| [Workers that lock jobs in key order deadlock](ordered-queue-deadlocks.md) | Open |
+| [Workers that lock jobs in key order deadlocked](ordered-queue-deadlocks.md) | A restart locks more rows, and not its scan |
 | [A change of locality makes local writes remote](locality-change-makes-writes-remote.md) | Open |
 | [Outcomes of earlier stalls and failures](earlier-stalls-and-failures.md) | Each hang, broken bound and unexplained failure that was known at e00228e |
 | [A voter filled its disk while it caught up](catch-up-fills-disk.md) | Missed entries may use half of the reserve |

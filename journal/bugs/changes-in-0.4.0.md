@@ -28,3 +28,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - A retried migration no longer deadlocks with a schema change in another database.
 - A block that continues after a failed statement, as Strapi's first migration does, no longer conflicts with schema changes in other databases.
 - A dequeue no longer visits every row that was dequeued in the last few seconds.
+- Queue workers that lock their jobs without `SKIP LOCKED` no longer deadlock.

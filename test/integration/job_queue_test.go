@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"context"
 	"errors"
 	"reflect"
 	"slices"
@@ -79,4 +80,95 @@ func TestDequeuesSkipOnlyDeletedRows(t *testing.T) {
 			t.Errorf("the workers dequeued %v, expected %v", actual, expected)
 		}
 	})
+}
+
+// Without SKIP LOCKED all workers wait for the same rows, and restart their queries once those are done.
+func TestWorkersThatLockJobsInOrderDoNotDeadlock(t *testing.T) {
+	const jobsPerWorker = 25
+	for name, test := range map[string]struct {
+		workerCount                         int
+		index, firstStatement, lockingQuery string
+	}{
+		"filtered scan": {5, "", "SELECT count(*) FROM settings", "SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 6 FOR UPDATE"},
+		"secondary index": {5, "CREATE INDEX ON jobs (state, priority)", "",
+			"SELECT id FROM jobs WHERE state = 0 ORDER BY priority LIMIT 6 FOR UPDATE"},
+		"many workers": {16, "CREATE INDEX ON jobs (priority) WHERE state = 0", "SELECT count(*) FROM settings",
+			"SELECT id FROM jobs WHERE state = 0 ORDER BY priority LIMIT 1 FOR UPDATE"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{})
+				nodes := cluster.ListNodes("us-east")
+				owner := cluster.Connect(nodes[0])
+				servertest.Execute(t, owner, "CREATE TABLE settings (); CREATE TABLE jobs (id int PRIMARY KEY, priority int, state int);"+test.index)
+				servertest.Execute(t, owner, "INSERT INTO jobs SELECT id, -id, 0 FROM generate_series(1, 800) id")
+				var workers sync.WaitGroup
+				var doneCount atomic.Int64
+				for index := range test.workerCount {
+					worker := cluster.Connect(nodes[index%len(nodes)])
+					workers.Go(func() {
+						for range jobsPerWorker {
+							jobCount, err := completeJobs(t.Context(), worker, test.firstStatement, test.lockingQuery)
+							if doneCount.Add(jobCount); err != nil {
+								t.Errorf("worker %d failed: %v", index, err)
+							}
+						}
+					})
+				}
+				workers.Wait()
+				if actual := servertest.QueryValue[int64](t, owner, "SELECT count(*) FROM jobs WHERE state = 1"); actual != doneCount.Load() {
+					t.Errorf("%d jobs were done once, expected %d", actual, doneCount.Load())
+				}
+			})
+		})
+	}
+}
+
+// The local worker takes several jobs during each round trip of the remote one.
+func TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve(t *testing.T) {
+	const lockingQuery, maxLatency = "SELECT id FROM jobs WHERE state = 0 ORDER BY priority LIMIT 1 FOR UPDATE", 4 * time.Second
+	for name, index := range map[string]string{"sort": "", "secondary index": "CREATE INDEX ON jobs (state, priority)"} {
+		t.Run(name, func(t *testing.T) {
+			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+				local, remote := cluster.Connect(1), cluster.Connect(3)
+				servertest.Execute(t, local, "CREATE TABLE jobs (id int PRIMARY KEY, priority int, state int);"+index)
+				servertest.Execute(t, local, "INSERT INTO jobs SELECT id, -id, 0 FROM generate_series(1, 400) id")
+				var localWorker sync.WaitGroup
+				var isStopped atomic.Bool
+				localWorker.Go(func() {
+					for ; !isStopped.Load(); time.Sleep(40 * time.Millisecond) {
+						if _, err := completeJobs(t.Context(), local, "", lockingQuery); err != nil {
+							t.Errorf("the local worker failed: %v", err)
+						}
+					}
+				})
+				time.Sleep(time.Second)
+				startTime := time.Now()
+				jobCount, err := completeJobs(t.Context(), remote, "", lockingQuery)
+				if elapsed := time.Since(startTime); err != nil || jobCount != 1 || elapsed > maxLatency {
+					t.Errorf("the remote worker got %d jobs and error %v after %v, expected one job within %v", jobCount, err, elapsed, maxLatency)
+				}
+				isStopped.Store(true)
+				localWorker.Wait()
+			})
+		})
+	}
+}
+
+// completeJobs runs firstStatement, which may be empty, and then updates each row of lockingQuery.
+func completeJobs(ctx context.Context, worker *pgx.Conn, firstStatement, lockingQuery string) (jobCount int64, err error) {
+	err = pgx.BeginFunc(ctx, worker, func(transaction pgx.Tx) error {
+		if _, err := transaction.Exec(ctx, firstStatement); err != nil {
+			return err
+		}
+		rows, _ := transaction.Query(ctx, lockingQuery) // CollectRows reports the error.
+		ids, err := pgx.CollectRows(rows, pgx.RowTo[int])
+		for i := 0; i < len(ids) && err == nil; i++ {
+			_, err = transaction.Exec(ctx, "UPDATE jobs SET state = state + 1 WHERE id = $1", ids[i])
+			jobCount++
+		}
+		return err
+	})
+	return jobCount, err
 }

@@ -17,4 +17,8 @@ var lockMutations = []mutation{
 		" || t.isSpanHeldAgainst(own.owner, kvkey.Span{Start: own.row.key}, mode, &scope{})", ""},
 	{"kv/regional", "TestS16SharedLockMissesNoCommitBelowItsRead", "kv/replica/locking_read.go",
 		"request.LockShared && request.MayPrecede", "false"},
+	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "kv/txn/retry.go", "t.retry.queueRestartCount++", ""},
+	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "sql/exec/lock.go", "min(2*rowCount,", "min(rowCount,"},
+	{integrationPackage, "TestRetriedMigrationDoesNotDeadlockWithAnotherDatabase", "kv/txn/optional_lock.go",
+		"read.LockShared && t.retry.history.hasLockedSchema", "false"},
 }

@@ -418,6 +418,8 @@ func (t *transaction) SetVisibleWrites(position kv.Savepoint) (previous kv.Savep
 
 func (t *transaction) LocksReads() bool { return false }
 
+func (t *transaction) CountQueueRestarts() int { return 0 }
+
 func (t *transaction) StopLockingReads() {}
 
 // RequireSnapshot only refreshes: this store has no uncertainty, and defers no move.

@@ -58,6 +58,9 @@ type statementLocks struct {
 	hasEarlierLocks bool
 	hasYielded      bool
 	isRestarting    bool
+	// locksFirstRows is set by kv.ReadOptions.LocksFirstRows, and queueRestartCount counts the restarts since.
+	locksFirstRows    bool
+	queueRestartCount int
 }
 
 // requireVerification makes the commit verify the row locks that are taken from now on.

@@ -22,13 +22,15 @@ const (
 	// globalConflictsBeforeLocking makes the global reads lock too. That makes a global transaction, which
 	// is much slower than a plain retry, and a row that has just changed rarely changes again at once.
 	globalConflictsBeforeLocking = 2
+	// maxQueueRestarts bounds the restarts that countRestart exempts for one statement.
+	maxQueueRestarts = 32
 )
 
 // retryPolicy decides how much optimism a transaction has left, and collects what its own retry needs to know.
 type retryPolicy struct {
 	history retryHistory
-	// restartCount counts the restarts of all statements.
-	restartCount int
+	// restartCount counts the restarts of all statements, and queueRestartCount those that lead to no escalation.
+	restartCount, queueRestartCount int
 	// locksReads makes every regional read take a shared lock.
 	locksReads bool
 	// conflictingRead names the keys that caused the transaction's failure, if they are known.
@@ -92,6 +94,19 @@ func (t *transaction) recordOutcome() {
 		t.session.lastFailure.hasLockedSchema = t.retry.history.hasLockedSchema || t.locks.hasSchema
 	}
 }
+
+// countRestart exempts a statement that competes for the first rows of a queue. It restarts when another has
+// committed them. A lock on its scan would block the commit of the next one, for whose rows it then waits: a deadlock.
+func (t *transaction) countRestart() {
+	t.retry.restartCount++
+	if s := &t.locks.statement; s.locksFirstRows && s.queueRestartCount < maxQueueRestarts {
+		s.queueRestartCount++
+		t.retry.queueRestartCount++
+	}
+}
+
+// CountQueueRestarts implements kv.Txn.
+func (t *transaction) CountQueueRestarts() int { return t.locks.statement.queueRestartCount }
 
 // LocksReads implements kv.Txn.
 func (t *transaction) LocksReads() bool { return t.retry.locksReads }

@@ -220,9 +220,9 @@ func (t *transaction) restartStatement() error {
 	t.locks.lastRow = lockedRow{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.reads.hasSchema = t.reads.hasSchema && !t.statement.readsSchema
-	t.retry.restartCount++
+	t.countRestart()
 	t.statement.hasFailedFetch = t.activeView != nil
-	if t.retry.restartCount >= restartsBeforeEscalation && !t.snapshot.isStale() {
+	if t.retry.restartCount-t.retry.queueRestartCount >= restartsBeforeEscalation && !t.snapshot.isStale() {
 		t.retry.locksReads = !t.options.ReadOnly
 		if t.options.ReadOnly && len(t.reads.spans) == 0 {
 			t.setSnapshot(max(t.snapshot.timestamp, t.snapshot.uncertaintyLimit))

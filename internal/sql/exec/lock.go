@@ -21,8 +21,10 @@ type LockRows struct {
 	Layout    *table.Layout
 	FirstSlot int
 	Policy    kv.LockPolicy
-	// RowLimit, unless nil or NULL, is the number of rows that the consumer reads at most. No more are locked.
+	// RowLimit, unless nil or NULL, is the number of rows that the consumer reads at most. Only widenQueueBatch locks more.
 	RowLimit Expr
+	// HasSideEffects is set if Input must not be read beyond RowLimit.
+	HasSideEffects bool
 	// Recheck is not nil if Input's reads are untracked, and so restart nothing.
 	Recheck *Recheck
 	// StoredRow, unless nil, replaces FirstSlot for the rows of a partitioned table.
@@ -157,8 +159,22 @@ func (it *lockIterator) loadRow(position int) (bool, error) {
 	return isNew, err
 }
 
+// widenQueueBatch returns the number of rows to lock for a query that needs the first rowCount, at most maxBatchRows.
+// If it waits for those, their holder may remove them from the result, and a newcomer may lock the next ones during its
+// restart. So each restart but the first doubles the rows, which the leader grants in the step that ends the wait.
+func widenQueueBatch(s *State, rowCount int) int {
+	for range s.Txn.CountQueueRestarts() - 1 {
+		rowCount = min(2*rowCount, maxBatchRows)
+	}
+	return rowCount
+}
+
 func (it *lockIterator) lockBatch() error {
 	it.position, it.batch.size = 0, max(1, min(it.remainingCount, maxBatchRows))
+	locksFirstRows := it.Policy == kv.LockWait && it.RowLimit != nil
+	if locksFirstRows && !it.HasSideEffects {
+		it.batch.size = widenQueueBatch(it.s, it.batch.size)
+	}
 	if err := it.batch.fill(it.s); err != nil || it.batch.rowCount == 0 {
 		return err
 	}
@@ -180,9 +196,10 @@ func (it *lockIterator) lockBatch() error {
 		it.keyBytes = it.Layout.Primary().AppendKey(it.keyBytes, home, row)
 		it.keys = append(it.keys, slices.Clip(it.keyBytes[start:]))
 	}
+	options := kv.ReadOptions{Lock: it.Policy, LocksFirstRows: locksFirstRows}
 	if it.rows = resizeSlice(it.rows, len(it.keys)); len(it.keys) == 0 {
 		return nil
-	} else if err := it.s.Txn.Get(it.s.Ctx, it.keys, kv.ReadOptions{Lock: it.Policy}, it.rows); err != nil {
+	} else if err := it.s.Txn.Get(it.s.Ctx, it.keys, options, it.rows); err != nil {
 		return err
 	}
 	if it.Recheck != nil && it.s.ReadView != nil {

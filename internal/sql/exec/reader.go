@@ -220,6 +220,11 @@ func (r *indexReader) getLockPolicy() kv.LockPolicy {
 	return r.read.Lock
 }
 
+// locksFirstRows reports whether the reader waits for the locks of a limited number of rows that it finds in a secondary index.
+func (r *indexReader) locksFirstRows() bool {
+	return r.getLockPolicy() == kv.LockWait && r.read.RowGoal != nil && r.read.primaryDecoder != nil && !r.access.IsPoint
+}
+
 // fetch replaces the pages of the groups between bounds.
 func (r *indexReader) fetch(bounds []int) (err error) {
 	start, end := bounds[0], bounds[len(bounds)-1]
@@ -248,6 +253,9 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 			scans[i].Limit = max(1, r.rowGoal)
 			if r.read.primaryDecoder != nil {
 				scans[i].Limit = min(scans[i].Limit, maxBatchRows)
+			}
+			if r.locksFirstRows() {
+				scans[i].Limit = widenQueueBatch(r.s, scans[i].Limit)
 			}
 		}
 		sharePageRows(scans)
@@ -341,7 +349,7 @@ func (r *indexReader) readPrimaryRows(scans []kv.Scan) error {
 	}
 	options := kv.ReadOptions{
 		Columns: r.read.primaryDecoder.Columns, Lock: r.getLockPolicy(), IsUntracked: r.read.IsUntracked,
-		Memory: r.s.RowMemory, Predicate: r.predicates.primaryRows,
+		Memory: r.s.RowMemory, Predicate: r.predicates.primaryRows, LocksFirstRows: r.locksFirstRows(),
 	}
 	if len(r.keys) > 1 {
 		options.MaxBytes = r.s.getMaxRequestBytes()

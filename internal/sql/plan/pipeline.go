@@ -48,8 +48,9 @@ func (q *query) plan(c *compiler, requested request) path {
 	q.planRecheck(requested.filters)
 	result := p.selectRows()
 	for _, table := range q.listLockedTables(result) {
+		hasSideEffects := q.from.getDependencies().hasSideEffects || slices.ContainsFunc(requested.filters, exec.IsVolatile)
 		result.node = &exec.LockRows{Input: result.node, Layout: table.layout, FirstSlot: table.firstSlot,
-			Policy: table.lock, RowLimit: p.rowLimit, Recheck: table.recheck, StoredRow: table.storedRow}
+			Policy: table.lock, RowLimit: p.rowLimit, HasSideEffects: hasSideEffects, Recheck: table.recheck, StoredRow: table.storedRow}
 	}
 	if q.limit != nil || q.offset != nil {
 		result = p.planLimit(result)
