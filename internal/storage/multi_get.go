@@ -2,7 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/keylist"
@@ -29,7 +29,7 @@ func (g *GroupStore) MultiGet(
 		index.multiGet(keys, memory, &cached)
 	}
 	reader := pointReader{view: &g.view}
-	defer func() { err = errors.Join(err, reader.close()) }()
+	defer func() { err = cmp.Or(err, reader.close()) }()
 	for i, key := range keys {
 		value, isCached := cached[i].value, cached[i].isCached
 		if !isCached {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sync"
 
@@ -57,7 +58,7 @@ func decodeRow(value []byte, err error) (kvrow.Row, hlc.Timestamp, error) {
 func (v *view) readValue(kind byte, key []byte, isDurableOnly bool) ([]byte, error) {
 	reader := pointReader{view: v, isDurableOnly: isDurableOnly}
 	value, err := reader.readValue(kind, key)
-	return value, errors.Join(err, reader.close())
+	return value, cmp.Or(err, reader.close())
 }
 
 // pointReader reads values as of its first read. They share one iterator, which keeps its table of each level open.
