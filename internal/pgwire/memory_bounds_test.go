@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 func TestMediumStatementIsRefusedBeyondTheMemoryLimit(t *testing.T) {
@@ -76,6 +77,7 @@ func TestOversizedValueKeepsTheSavepoints(t *testing.T) {
 }
 
 func TestStatementCacheIsBoundedByItsPlans(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	const statementCount, constantBytes = 100, 3 << 20
 	connection := startNode(t, kvtest.NewStore()).Connect(t)
 	servertest.Execute(t, connection,

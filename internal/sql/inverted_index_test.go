@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql"
+	"regionsql/internal/testutil"
 )
 
 // searchGrammar has the alternatives for each nonterminal.
@@ -48,6 +49,7 @@ func expandGrammar(random *rand.Rand, text string) string {
 }
 
 func TestInvertedIndexAgreesWithTableScan(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	t.Parallel()
 	store, random := kvtest.NewStore(), rand.New(rand.NewPCG(1, 1))
 	store.PageRows = 5

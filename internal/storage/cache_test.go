@@ -127,6 +127,7 @@ func checkRandomReads(t *testing.T, random *rand.Rand, store *GroupStore, model 
 
 // Small rows all fit in the cache. Large ones exceed it and the memtable, and some exceed maxCachedValueBytes.
 func TestRandomOperationsMatchModel(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	for _, maxPaddingLength := range []int{1, 300, 2500} {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, uint64(maxPaddingLength)))

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"regionsql/internal/testutil"
 )
 
 // A lost wake-up in these tests shows as the test binary's timeout.
@@ -96,6 +98,7 @@ func TestDetachFreesTheWorker(t *testing.T) {
 
 // No task ends before all have started, and none announces that it blocks or spins.
 func TestWatchdogReplacesStalledWorkers(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	s := startScheduler(t, 1)
 	var started, tasks sync.WaitGroup
 	var haveAllStarted atomic.Bool

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"regionsql/internal/testutil"
 )
 
 // Keys often tie in their abbreviation, or differ only in trailing zeros.
@@ -28,6 +30,7 @@ func TestListMatchesSortedSlice(t *testing.T) {
 }
 
 func TestDeepListGrowsAndEmpties(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	compareWithSortedSlice(t, generatePrefixedKey, 60_000, func(step int) bool { return step%30_000 < 18_000 })
 }
 

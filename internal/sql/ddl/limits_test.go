@@ -14,6 +14,7 @@ import (
 
 // The test measures the CPU time of the process, so it is not parallel.
 func TestManyChecksTakeLinearTimeAndCanBeCanceled(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	createTable := func(name string, checkCount int) (cpuTime time.Duration, err error) {
 		startTime := testutil.GetCPUTime(t)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"regionsql/internal/pgwire/pgwiretest"
+	"regionsql/internal/testutil"
 )
 
 func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	node := pgwiretest.Start(t, pgwiretest.Options{})
 	_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY, n int);
 		CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE, peer int REFERENCES parent);
@@ -44,6 +46,7 @@ func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
 }
 
 func TestCascadeStreamsBesideAnotherForeignKey(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	for _, action := range []string{"NO ACTION", "RESTRICT"} {
 		node := pgwiretest.Start(t, pgwiretest.Options{})
 		_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);

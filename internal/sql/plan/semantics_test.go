@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/testutil"
 )
 
 // TestSemantics compares results, column types and SQLSTATEs with those recorded from PostgreSQL by
@@ -64,6 +65,7 @@ func mutateQueries(t *testing.T, count int) (texts []string) {
 }
 
 func TestMutatedQueriesFailCleanly(t *testing.T) {
+	testutil.SkipIfShort(t, "the test takes several seconds")
 	database := newTestDatabase(t, "company.sql")
 	database.configure = func(c *exec.Context) { c.MemoryLimit = 1 << 20 }
 	for _, text := range mutateQueries(t, 3000) {
