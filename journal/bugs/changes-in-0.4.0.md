@@ -29,3 +29,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - A block that continues after a failed statement, as Strapi's first migration does, no longer conflicts with schema changes in other databases.
 - A dequeue no longer visits every row that was dequeued in the last few seconds.
 - Queue workers that lock their jobs without `SKIP LOCKED` no longer deadlock.
+- A change feed no longer stops for good at a table that is regional by row and has a serial primary key.

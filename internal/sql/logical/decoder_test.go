@@ -280,3 +280,16 @@ func TestExportedSnapshotOutlastsItsExporter(t *testing.T) {
 		checkError(t, importer, importSnapshot, "22023")
 	})
 }
+
+func TestSerialRecordsAndMarkersAreNoRows(t *testing.T) {
+	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		createTextSlot(t, connection, "s")
+		executeEach(t, connection,
+			"CREATE TABLE t (id bigserial PRIMARY KEY, region text DEFAULT 'us-west') WITH (locality = 'regional_by_row', region_column = 'region')",
+			"INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (5000)", "SELECT setval('t_id_seq', 99)", "INSERT INTO t DEFAULT VALUES",
+			"TRUNCATE t")
+		checkChanges(t, connection, "s", "t: INSERT: id:1 region:'us-west'", "t: INSERT: id:5000 region:'us-west'",
+			"t: INSERT: id:100 region:'us-west'", "t: TRUNCATE: (no-flags)")
+	})
+}

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/changelog"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
@@ -144,6 +146,11 @@ func (r *relation) compileFilters(d *Decoder) {
 		}
 	}
 	r.filterState = scope.NewState(d.Context)
+}
+
+// isSerialKey reports whether key is a serial record or marker (S23). Those share the IndexID of the rows, in another partition.
+func (r *relation) isSerialKey(key []byte) bool {
+	return r.table.Locality.Kind == schema.RegionalByRow && kvkey.GetPartition(key).Home == clusterid.GlobalHome
 }
 
 // decodeRow returns nil for an absent row.

@@ -137,7 +137,7 @@ func (t *transaction) addChange(index changelog.IndexID, change *feed.Change) {
 	if isReplaced {
 		r = t.replaced[index]
 	}
-	if r == nil || t.copied[index] {
+	if r == nil || t.copied[index] || r.isSerialKey(change.Key) {
 		return
 	}
 	r.compile(t.decoder)
