@@ -135,3 +135,9 @@
 | [Temporary tables, materialized views and MERGE](temporary-tables.md) | Descriptors of a session in the shared catalog; a view that is a table |
 | [Routines, triggers and partitions](routines-and-triggers.md) | Where they run, with whose rights and under which locks |
 | [Network types and hstore](network-types-and-hstore.md) | Representations that reuse existing orders and operators |
+
+## Tests
+
+| Entry | Subject |
+| --- | --- |
+| [All mutants in one build](mutant-schemata.md) | Mutant schemata; mutations that were detected by chance |
