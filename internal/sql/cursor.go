@@ -17,15 +17,6 @@ const (
 	holdableCursor   = 0x20
 )
 
-// prepareCursorQuery returns the query of the DECLARE statement outer, with outer's parameters.
-func prepareCursorQuery(outer *prepared) (*prepared, error) {
-	p, err := prepareInner(outer, outer.statement.Node.GetDeclareCursorStmt().Query)
-	if err == nil {
-		p.declaredTypes = outer.parameterTypes
-	}
-	return p, err
-}
-
 func (s *Session) runDeclare(st *step, node *pg_query.DeclareCursorStmt) (completion, error) {
 	cursor := &portal{hasRun: true, formats: Formats{node.Options&binaryCursor != 0},
 		isHoldable: node.Options&holdableCursor != 0, savepointCount: s.txn.CountSavepoints()}
@@ -54,7 +45,7 @@ func (s *Session) runDeclare(st *step, node *pg_query.DeclareCursorStmt) (comple
 }
 
 func (s *Session) openCursor(st *step, cursor *portal) error {
-	p, err := prepareCursorQuery(st.prepared)
+	p, err := prepareParameterizedQuery(st.prepared)
 	if err != nil {
 		return err
 	}

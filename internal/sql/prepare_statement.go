@@ -17,7 +17,7 @@ import (
 // prepareInner returns the query within the utility statement outer, with outer's hint.
 func prepareInner(outer *prepared, query *pg_query.Node) (*prepared, error) {
 	if findUtility(query) != nil {
-		return nil, pgerror.Unsupported("MERGE or SELECT INTO within another statement")
+		return nil, pgerror.Unsupported("SELECT INTO within another statement")
 	}
 	source := outer.statement
 	inner := &statement{tokenCount: source.tokenCount, statistics: source.statistics}

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
@@ -257,15 +258,32 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 func (s *Session) resolveTypes(p *prepared) error {
 	if p.statement != nil && p.statement.utility == nil {
 		return s.describePlanned(p)
-	} else if p.statement == nil || p.statement.Node.GetDeclareCursorStmt() == nil {
+	} else if p.statement == nil || findParameterizedQuery(p.statement.Node) == nil {
 		return nil
 	}
-	query, err := prepareCursorQuery(p)
+	query, err := prepareParameterizedQuery(p)
 	if err == nil {
 		err = s.describePlanned(query)
 		p.parameterTypes = query.parameterTypes
 	}
 	return err
+}
+
+// findParameterizedQuery returns the query within a utility statement that may have parameters, or nil.
+func findParameterizedQuery(utility *pg_query.Node) *pg_query.Node {
+	if create := parse.AsCreateTableAs(utility); create.GetObjtype() == pg_query.ObjectType_OBJECT_TABLE && create.Query.GetSelectStmt() != nil {
+		return create.Query
+	}
+	return utility.GetDeclareCursorStmt().GetQuery()
+}
+
+// prepareParameterizedQuery returns that query of outer, with outer's parameters.
+func prepareParameterizedQuery(outer *prepared) (*prepared, error) {
+	p, err := prepareInner(outer, findParameterizedQuery(outer.statement.Node))
+	if err == nil {
+		p.declaredTypes = outer.parameterTypes
+	}
+	return p, err
 }
 
 // refreshCatalogFor reads the schema with the staleness that p allows.

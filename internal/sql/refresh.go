@@ -18,7 +18,7 @@ func (s *Session) runConcurrentRefresh(st *step, node *pg_query.Node) (completio
 	} else if err := s.refreshCatalog(0); err != nil {
 		return outcome, err
 	}
-	request := &ddl.Request{Context: s.execution, Statement: node, RunQuery: s.executor.RunInnerQuery,
+	request := &ddl.Request{Context: s.execution, Statement: node, RunQuery: s.newQueryRunner(st),
 		UseQueryTables: func(query *exec.Statement) error { return s.txn.UseTables(sqltxn.ListPlanLocks(s.getCatalog(), query)) }}
 	// The previous holder of the lock may have replaced the view.
 	for lockedOID := schema.OID(0); ; {

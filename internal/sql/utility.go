@@ -9,10 +9,12 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/subscription"
+	"regionsql/internal/sql/types"
 )
 
 // utility runs one statement that has no plan.
@@ -154,7 +156,8 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	environment.Variables = st.prepared.statement.Variables
 	change, err := s.executeWithTriggers(&ddl.Request{
 		Context: s.execution, Environment: environment, Statement: node, SkipsBodyChecks: s.settings.GetText("check_function_bodies") == "off",
-		IsImplicit: s.txn.Request.IsSingleStatement, RunQuery: s.executor.RunInnerQuery, DescribeSession: s.describeSession,
+		IsImplicit: s.txn.Request.IsSingleStatement, ParameterTypes: st.prepared.parameterTypes, RunQuery: s.newQueryRunner(st),
+		DescribeSession:           s.describeSession,
 		ReserveTemporaryNamespace: s.reserveTemporaryNamespace,
 		CheckSetting: func(name, value string) error {
 			return s.settings.CheckStored(s.getAuthority(), name, value)
@@ -177,6 +180,13 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 		s.writeNotice(severity, notice)
 	}
 	return completion{command: change.Tag, rowCount: NoRowCount, unfinished: change.Unfinished}, nil
+}
+
+// newQueryRunner returns the ddl.Request.RunQuery of st.
+func (s *Session) newQueryRunner(st *step) func(*exec.Statement, func([]types.Value) error) error {
+	return func(query *exec.Statement, visit func([]types.Value) error) error {
+		return s.executor.RunInnerQuery(query, st.parameters, visit)
+	}
 }
 
 // executeWithTriggers is executeChange, with the triggers of TRUNCATE.

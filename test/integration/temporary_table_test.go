@@ -19,7 +19,7 @@ func TestTemporaryTablesBelongToTheirSession(t *testing.T) {
 		first, second, other := cluster.Connect(2), cluster.Connect(2), cluster.Connect(2)
 		servertest.Execute(t, other, "CREATE TABLE item AS SELECT 'permanent' AS name")
 		servertest.Execute(t, first, "CREATE TEMP TABLE item AS SELECT 'first' AS name; CREATE TEMP VIEW names AS TABLE item UNION TABLE public.item")
-		servertest.Execute(t, second, "CREATE TEMP TABLE item AS SELECT 'second' AS name")
+		servertest.Execute(t, second, "CREATE TEMP TABLE item AS SELECT $1::text AS name WHERE 1 < $2", "second", 2)
 		for _, query := range []string{"SELECT name FROM item", "/*+ max_staleness(10s) */ SELECT name FROM item", "UPDATE item SET name = name RETURNING name"} {
 			names := [...]string{
 				servertest.QueryValue[string](t, other, "SELECT name FROM item"),
@@ -33,6 +33,7 @@ func TestTemporaryTablesBelongToTheirSession(t *testing.T) {
 		namespace := servertest.QueryValue[string](t, first, "SELECT pg_my_temp_schema()::regnamespace::text")
 		for statement, code := range map[string]string{
 			"TABLE " + namespace + ".item":                         pgerrcode.FeatureNotSupported,
+			"ALTER SCHEMA " + namespace + " RENAME TO kept":        pgerrcode.FeatureNotSupported,
 			"CREATE TABLE " + namespace + ".planted ()":            pgerrcode.InvalidTableDefinition,
 			"SET search_path = " + namespace + "; TABLE names":     pgerrcode.UndefinedTable,
 			"CREATE TABLE public.typed (c " + namespace + ".item)": pgerrcode.FeatureNotSupported,

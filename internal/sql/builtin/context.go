@@ -89,8 +89,8 @@ type Session interface {
 	CurrentDatabase() string
 	CurrentUser() string
 	SessionUser() string
-	// SearchPath returns the existing schemas of search_path, without the implicit pg_catalog.
-	SearchPath() []string
+	// SearchPath returns the existing schemas of search_path, and if includesImplicit those that are searched before them.
+	SearchPath(includesImplicit bool) []string
 	BackendPID() int32
 	GatewayRegion() string
 	ReadTimestamp() time.Time

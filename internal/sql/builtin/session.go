@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -61,11 +60,7 @@ func init() {
 }
 
 func listSchemas(c *Context, includeImplicit bool) (schemas []Value) {
-	path := c.Session.SearchPath()
-	if includeImplicit && !slices.Contains(path, "pg_catalog") {
-		schemas = append(schemas, types.NewString("pg_catalog"))
-	}
-	for _, name := range path {
+	for _, name := range c.Session.SearchPath(includeImplicit) {
 		schemas = append(schemas, types.NewString(name))
 	}
 	return schemas

@@ -5,13 +5,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
@@ -82,8 +80,10 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	into := create.Into
 	rejectIf(create.Query.GetSelectStmt() == nil, "CREATE TABLE AS EXECUTE")
 	checkTableStorage(into.AccessMethod, into.TableSpaceName)
-	query := pgerror.Must(plan.Compile(s.Environment, create.Query, nil))
-	rejectIf(len(query.ParameterTypes) > 0, "a parameter in CREATE TABLE AS")
+	query := pgerror.Must(plan.Compile(s.Environment, create.Query, s.ParameterTypes))
+	if count := len(query.ParameterTypes); count > len(s.ParameterTypes) {
+		fail(pgerrcode.UndefinedParameter, "there is no parameter $%d", count)
+	}
 	pgerror.Raise(plan.CheckPrivileges(s.editor.Catalog, s.user, query))
 	s.runQuery = func() { pgerror.Raise(s.UseQueryTables(query)) }
 	created := s.startRelation(into.Rel, schema.TableKind, create.IfNotExists)
@@ -98,14 +98,6 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	if !into.SkipData {
 		s.runQuery = func() { s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query)) }
 	}
-}
-
-// createTableInto implements SELECT INTO.
-func (s *statement) createTableInto(original *pg_query.Node) {
-	create := &pg_query.CreateTableAsStmt{Query: proto.CloneOf(original)}
-	into := parse.FindIntoClause(create.Query.GetSelectStmt())
-	create.Into, *into = *into, nil
-	s.createTableAs(create)
 }
 
 func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowCount int64) {

@@ -51,7 +51,7 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 		return "DISCARD TEMP", func() { s.dropTemporaryRelations() }
 	case *pg_query.Node_SelectStmt:
 		if parse.FindIntoClause(n.SelectStmt) != nil {
-			return "SELECT INTO", func() { s.createTableInto(node) }
+			return "SELECT INTO", func() { s.createTableAs(parse.AsCreateTableAs(node)) }
 		}
 	case *pg_query.Node_RefreshMatViewStmt:
 		return "REFRESH MATERIALIZED VIEW", func() { s.refreshMaterializedView(n.RefreshMatViewStmt) }

@@ -83,6 +83,8 @@ type Request struct {
 	Context     *exec.Context
 	Environment *plan.Environment
 	Statement   *pg_query.Node
+	// ParameterTypes are those of the query of CREATE TABLE AS. RunQuery has the values.
+	ParameterTypes []types.Type
 	// IsImplicit marks the only statement of an implicit transaction.
 	IsImplicit bool
 	// Pending, unless nil, receives the change, which is then not saved.

@@ -143,6 +143,7 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 }
 
 func (s *statement) renameNamespace(namespace *schema.Namespace, newName string) {
+	rejectIf(namespace.IsTemporary(), "renaming a temporary schema")
 	s.requireNewNamespace(newName)
 	for _, relation := range s.listRelations(namespace.OID) {
 		s.replaceRelationName(relation, newName, relation.Name)

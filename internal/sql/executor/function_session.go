@@ -66,10 +66,15 @@ func (f *functionSession) SessionUser() string {
 	return f.executor.getRoleName(f.executor.Settings.SessionRole)
 }
 
-func (f *functionSession) SearchPath() (names []string) {
-	view := &f.executor.Txn.Schema
+func (f *functionSession) SearchPath(includesImplicit bool) (names []string) {
+	view, path := &f.executor.Txn.Schema, f.executor.Settings.SearchPath
+	for _, implicit := range []string{"pg_catalog", schema.TemporaryNamespaceName} {
+		if includesImplicit && !slices.Contains(path, implicit) {
+			path = slices.Concat([]string{implicit}, path)
+		}
+	}
 	searched := view.Resolver.ListSearchedNamespaces()
-	for _, name := range f.executor.Settings.SearchPath {
+	for _, name := range path {
 		isSystem := schema.IsSystemNamespace(name)
 		if name == "$user" {
 			name = f.CurrentUser()

@@ -69,9 +69,9 @@ func (x *Executor) RunNestedPlan(
 }
 
 // RunInnerQuery runs the query of a utility statement, which has compiled and checked it, as a nested statement.
-func (x *Executor) RunInnerQuery(compiled *exec.Statement, visit func(row []types.Value) error) error {
+func (x *Executor) RunInnerQuery(compiled *exec.Statement, parameters []types.Value, visit func(row []types.Value) error) error {
 	return x.runInNewFrame(builtin.Volatile, compiled, func() error {
-		_, err := x.Run(Frame{}, &Plan{Statement: compiled}, nil, SinkFunc(visit))
+		_, err := x.Run(Frame{}, &Plan{Statement: compiled}, parameters, SinkFunc(visit))
 		return err
 	})
 }

@@ -63,6 +63,17 @@ func measureDepth(root proto.Message) int {
 	return childDepth + 1
 }
 
+// AsCreateTableAs returns statement, or its equivalent if it is a SELECT INTO. It returns nil for any other statement.
+func AsCreateTableAs(statement *pg_query.Node) *pg_query.CreateTableAsStmt {
+	if query := statement.GetSelectStmt(); query == nil || FindIntoClause(query) == nil {
+		return statement.GetCreateTableAsStmt()
+	}
+	create := &pg_query.CreateTableAsStmt{Query: proto.CloneOf(statement), Objtype: pg_query.ObjectType_OBJECT_TABLE}
+	into := FindIntoClause(create.Query.GetSelectStmt())
+	create.Into, *into = *into, nil
+	return create
+}
+
 // FindIntoClause returns the field that has the INTO clause of query, or nil if it has none.
 func FindIntoClause(query *pg_query.SelectStmt) **pg_query.IntoClause {
 	for query.Larg != nil {

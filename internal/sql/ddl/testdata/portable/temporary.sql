@@ -65,6 +65,8 @@ SELECT table_name, table_type FROM information_schema.tables WHERE table_name = 
 --> item | LOCAL TEMPORARY
 SELECT pg_is_other_temp_schema(pg_my_temp_schema()), current_schema, 'item'::regclass, 'public.item'::regclass, (NULL::pg_temp.item).code
 --> f | public | item | public.item | NULL
+SELECT current_schemas(true) = ARRAY[pg_my_temp_schema()::regnamespace::text::name, 'pg_catalog', 'public']
+--> t
 DROP TABLE item, pg_temp.first_in_path
 --> DROP TABLE
 EXECUTE names
@@ -246,6 +248,9 @@ SELECT count_items(1)
 --> 2
 SELECT count_items(2)
 --> 1
+DO $$ BEGIN EXECUTE 'CREATE TEMP TABLE bound ON COMMIT DROP AS SELECT $1 + 1 AS id' USING 2; RAISE NOTICE '%', (TABLE bound); END $$
+--> NOTICE: 3
+--> DO
 SELECT count_items(1), count_items(2)
 --> ERROR 42P07: relation "found_items" already exists
 DO $$ BEGIN PERFORM count_items(1); COMMIT; RAISE NOTICE '%', count_items(3); END $$
