@@ -17,7 +17,7 @@ func init() {
 	Declare("count() int8", Function{NewAccumulator: newCount})
 	Declare("count(any) int8", Function{NewAccumulator: newCount})
 	for name, order := range map[string]int{"min": -1, "max": 1} {
-		for _, signature := range expandSignature(name+"(T) T", orderedTypes+" anyenum pg_lsn inet") {
+		for _, signature := range expandSignature(name+"(T) T", orderedTypes+" anyenum pg_lsn inet tid") {
 			extreme := &fold{combine: func(c *Context, state, v Value) (Value, error) {
 				return selectExtreme(c, state, v, order)
 			}}

@@ -17,7 +17,7 @@ var comparisonOutcomes = map[string][3]int64{
 // comparableFamilies lists the types that compare with one another without a cast.
 var comparableFamilies = []string{integerTypes, "float4 float8", "text name", "numeric", "bpchar", "char", "bool",
 	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "bit", "varbit", "tsvector",
-	"tsquery", "pg_lsn", "inet", "anyarray", "anyenum"}
+	"tsquery", "pg_lsn", "inet", "tid", "anyarray", "anyenum"}
 
 func init() {
 	for name, outcomes := range comparisonOutcomes {

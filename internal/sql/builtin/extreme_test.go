@@ -106,7 +106,8 @@ func TestFunctionsSurviveExtremeArguments(t *testing.T) {
 	for _, declared := range append(ListFunctions(), ListOperators()...) {
 		needsSession := declared.Volatility == Volatile || len(declared.Arguments) == 0 || strings.HasPrefix(declared.Name, "current_")
 		needsRecord := slices.Contains(declared.Arguments, types.Record) || strings.Contains(declared.Name, "populate_record")
-		if needsSession || declared.Kind == WindowKind || needsRecord {
+		needsTable := slices.Contains(declared.Arguments, types.TID)
+		if needsSession || declared.Kind == WindowKind || needsRecord || needsTable {
 			continue
 		}
 		var argumentTypes []types.Type

@@ -26,6 +26,7 @@ var serialTypes = map[string]types.Type{"smallserial": types.Int2, "serial2": ty
 	"serial": types.Int4, "serial4": types.Int4, "bigserial": types.Int8, "serial8": types.Int8}
 
 func checkColumnType(column *schema.Column) {
+	rejectIf(column.Type.Contains(types.TID.Is), "a column of type tid")
 	if !column.Type.IsStorable() {
 		fail(pgerrcode.InvalidTableDefinition, `column "%s" has pseudo-type %s`, column.Name, column.Type)
 	}

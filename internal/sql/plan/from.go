@@ -202,6 +202,7 @@ func (s *Scope) bindViewQuery(text string, oid uint32, privileged *schema.Table)
 func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (fromItem, *tableSource) {
 	source := s.newTableSource(relation, getAlias(name))
 	item := s.newTableItem(relation, source.alias, source.firstSlot)
+	item.newKey = source.newPrimaryKeyValue
 	if relation.Materialization == schema.Unpopulated {
 		s.rejectUnpopulated(relation)
 	}
@@ -221,6 +222,7 @@ func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (from
 	}
 	if relation.PartitionKey != nil && name.Inh {
 		partitioned := s.newPartitionedSource(source)
+		item.newKey = func() exec.Expr { return newNamedRef(types.Bytea, source.storedRow.Key, "key") }
 		item.systemColumns = []column{{name: "tableoid", value: newNamedRef(types.Oid, partitioned.oidSlot, "tableoid")}}
 		return fromItem{newGraph(partitioned, partitioned.listSlots(), dependencies{}), []*rangeItem{item}}, source
 	}

@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -77,6 +78,8 @@ type rangeItem struct {
 	tableOID uint32
 	// systemColumns are those that * omits, apart from a constant tableoid.
 	systemColumns []column
+	// newKey, unless nil, returns the stored key of the row, from which the system column ctid follows.
+	newKey func() exec.Expr
 	// needsQualifier marks an input of a join, whose columns the join's own item offers.
 	needsQualifier bool
 	// fieldNames are the column names of a table or view, which its whole row keeps under column aliases.
@@ -221,6 +224,9 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 			return &items[0].systemColumns[index]
 		}
 	}
+	if found == nil && name == "ctid" && len(items) == 1 && items[0].newKey != nil {
+		return &column{name: name, value: &exec.Call{Operation: exec.NewOperation(types.TID, items[0].newKey()), Function: tidFunction}}
+	}
 	if found == nil && name == "tableoid" && len(items) == 1 && items[0].tableOID != 0 {
 		return &column{
 			name:  name,
@@ -229,6 +235,11 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 	}
 	return found
 }
+
+var tidFunction = &builtin.Function{Name: "ctid", Result: types.TID,
+	Eval: func(_ *builtin.Context, key []types.Value) (types.Value, error) {
+		return types.NewTID(key[0].Bytes()), nil
+	}}
 
 // resolveColumn resolves a column, or a whole row if reference names a FROM item.
 func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {

@@ -57,6 +57,8 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 	switch {
 	case t.IsBitString():
 		return appendBitStringBinary(buffer, v.Text())
+	case t.OID == TIDOID:
+		pgerror.Raise(errOpaqueTID)
 	case t.OID == HstoreOID:
 		return appendHstoreBinary(buffer, v)
 	case t.IsNetwork():
@@ -181,6 +183,8 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 	switch t.OID {
 	case ByteaOID:
 		return NewBytes(data), nil
+	case TIDOID:
+		return Null, errOpaqueTID
 	case CharOID:
 		return NewChar(data[0]), nil
 	case BitOID, VarbitOID:

@@ -13,6 +13,7 @@ const (
 	RegProcOID            OID = 24
 	TextOID               OID = 25
 	OidOID                OID = 26
+	TIDOID                OID = 27
 	XIDOID                OID = 28
 	OidVectorOID          OID = 30
 	JSONOID               OID = 114
@@ -78,6 +79,7 @@ var (
 	RegProc            = newType(RegProcOID)
 	Text               = newType(TextOID)
 	Oid                = newType(OidOID)
+	TID                = newType(TIDOID)
 	XID                = newType(XIDOID)
 	OidVector          = newType(OidVectorOID)
 	JSON               = newType(JSONOID)
@@ -167,6 +169,7 @@ var scalarInfos = []Info{
 	{RegProcOID, "regproc", "regproc", 4, NumericCategory, IntKind, 1008, 0, false},
 	{TextOID, "text", "text", -1, StringCategory, StringKind, 1009, 0, true},
 	{OidOID, "oid", "oid", 4, NumericCategory, IntKind, 1028, 0, true},
+	{TIDOID, "tid", "tid", 6, UserCategory, StringKind, 1010, 0, false},
 	{XIDOID, "xid", "xid", 4, UserCategory, IntKind, 1011, 0, false},
 	{OidVectorOID, "oidvector", "oidvector", -1, ArrayCategory, ArrayKind, 0, OidOID, false},
 	{JSONOID, "json", "json", -1, UserCategory, StringKind, 199, 0, false},

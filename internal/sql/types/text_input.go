@@ -117,6 +117,8 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 		return parseHstore(text)
 	case LSNOID:
 		return parseLSN(text)
+	case TIDOID:
+		return Null, errOpaqueTID
 	case XIDOID:
 		if !isPlainDecimal(text) { // PostgreSQL reads octal and hexadecimal too, and takes any other text for 0.
 			return Null, pgerror.Unsupported(`the input "%s" for type xid`, text)

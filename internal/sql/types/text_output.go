@@ -7,6 +7,8 @@ import (
 	"math/big"
 	"strconv"
 	"strings"
+
+	"regionsql/internal/base/pgerror"
 )
 
 // FormatText returns the text format of v, which is not NULL.
@@ -41,6 +43,8 @@ func AppendText(buffer []byte, env *Env, t Type, v Value) []byte {
 	switch {
 	case t.OID == ByteaOID:
 		return hex.AppendEncode(append(buffer, `\x`...), v.Bytes())
+	case t.OID == TIDOID:
+		pgerror.Raise(errOpaqueTID)
 	case t.OID == HstoreOID:
 		return appendHstoreText(buffer, v)
 	case t.IsNetwork():

@@ -127,7 +127,7 @@ func ArrayOf(element Type) (Type, error) {
 
 // IsStorable reports whether a table column may have type t.
 func (t Type) IsStorable() bool {
-	return t.Category() != PseudoCategory && t.Category() != UnknownCategory
+	return t.Category() != PseudoCategory && t.Category() != UnknownCategory && !t.Contains(TID.Is)
 }
 
 // IsOrdered reports whether t has equality and ordering, as keys, sorting and grouping need.

@@ -36,14 +36,17 @@ func generateList(count int, separator string, generate func() string) string {
 }
 
 // listTargets returns the registered overloads that depend on nothing but arguments and settings,
-// and the casts from each type.
+// and the casts from each type. A tid has no literal, so the script ctid.sql of package dml covers its overloads.
 func listTargets() (targets []target) {
 	for _, f := range builtin.ListFunctions() {
-		if !isEnvironmentFunction(f) {
+		if !isEnvironmentFunction(f) && !slices.Contains(f.Arguments, types.TID) {
 			targets = append(targets, target{f.Name, func(g *generator) string { return g.generateCall(f) }})
 		}
 	}
 	for _, f := range builtin.ListOperators() {
+		if slices.Contains(f.Arguments, types.TID) {
+			continue
+		}
 		name := fmt.Sprintf("%s %s", f.Arguments[0].Name(), f.Name)
 		if f.IsComparison {
 			name = f.Arguments[0].Name() + " comparison"
