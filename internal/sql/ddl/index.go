@@ -22,6 +22,7 @@ const (
 // indexParameters are accepted and ignored, by access method.
 var indexParameters = map[string][]string{
 	"btree": {"fillfactor", "deduplicate_items"}, "gin": {"fastupdate", "gin_pending_list_limit"},
+	"hash": {"fillfactor"}, "brin": {"pages_per_range", "autosummarize"},
 }
 
 func checkIndexStorage(method, tablespace string, options []*pg_query.Node) {
@@ -38,10 +39,9 @@ func (s *statement) createIndex(create *pg_query.IndexStmt) {
 	index := schema.Index{
 		Name: create.Idxname, Unique: create.Unique, NullsNotDistinct: create.NullsNotDistinct, IsInverted: create.AccessMethod == "gin",
 	}
-	// An ordered index answers every query that a hash index does.
-	rejectIf(create.AccessMethod != index.GetMethodName() && create.AccessMethod != "hash", `index access method "%s"`,
-		create.AccessMethod)
-	checkIndexStorage(index.GetMethodName(), create.TableSpace, create.Options)
+	// An ordered index answers every query that a hash or BRIN index does.
+	rejectIf(indexParameters[create.AccessMethod] == nil, `index access method "%s"`, create.AccessMethod)
+	checkIndexStorage(create.AccessMethod, create.TableSpace, create.Options)
 	if index.IsInverted {
 		checkInvertedIndex(create)
 	}

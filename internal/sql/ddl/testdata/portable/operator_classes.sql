@@ -49,3 +49,9 @@ CREATE UNIQUE INDEX by_g ON t (g);
 --> CREATE INDEX
 ALTER TABLE t ADD CONSTRAINT by_g UNIQUE USING INDEX by_g;
 --> ALTER TABLE
+CREATE TABLE readings AS SELECT n FROM generate_series(1, 5) n
+--> SELECT 5
+CREATE INDEX ON readings USING brin (n) WITH (pages_per_range = 4)
+--> CREATE INDEX
+SELECT count(*) FROM readings WHERE n > 3
+--> 2
