@@ -36,3 +36,4 @@
 | [Why cross-region checkouts exceed 750 ms](cross-region-tail.md) | Retries after a price change, and why short trials miss |
 | [Routines, triggers and queues](routines.md) | Their speed against PostgreSQL; job queues on five regions |
 | [Restores of an archive under the shop's load](archive-restores.md) | 40 restored moments, a region from a backup, and the search for credentials |
+| [Unmodified applications, MERGE and materialized views](applications.md) | Two shops on five regions; three further applications; statement times against PostgreSQL |

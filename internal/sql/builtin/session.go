@@ -49,6 +49,7 @@ func init() {
 		func(_ *Context, argumentTypes []types.Type, _ []Value) (Value, error) {
 			return newInt(argumentTypes[0].GetCatalogOID()), nil
 		})
+	defineTyped("pg_column_size(any) int4 stable", measureColumn)
 	defineSequenceFunctions()
 	for _, suffix := range []string{"", "_shared"} {
 		defineAdvisoryLocks(suffix, "(int8)")
@@ -57,6 +58,16 @@ func init() {
 	Define("pg_advisory_unlock_all() void volatile uses_advisory_locks", func(c *Context, _ []Value) (Value, error) {
 		return types.VoidValue, c.Session.ReleaseAdvisoryLocks(c.Ctx)
 	})
+}
+
+// measureColumn returns the size of a type of fixed length, or else that of the binary format with a length word.
+func measureColumn(_ *Context, argumentTypes []types.Type, arguments []Value) (_ Value, err error) {
+	const lengthBytes = 4
+	defer pgerror.RecoverRaised(&err)
+	if size := argumentTypes[0].Size(); size > 0 {
+		return newInt(int(size)), nil
+	}
+	return newInt(lengthBytes + len(types.AppendBinary(nil, argumentTypes[0], arguments[0]))), nil
 }
 
 func listSchemas(c *Context, includeImplicit bool) (schemas []Value) {

@@ -30,7 +30,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestScripts/extensions.sql", "gen_random_bytes gen_salt uuid_generate_v1 uuid_generate_v1mc"},
 	{"TestScripts/text_search.sql", "get_current_ts_config set_limit show_limit"},
 	{"TestScripts/search_configurations.sql", "ts_token_type"},
-	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
+	{"TestScripts/operator_classes.sql", "pg_column_size pg_index_column_has_property"},
 	{"TestScripts/composite_types.sql", "has_type_privilege"},
 	{"TestScripts/catalog.sql", "has_function_privilege pg_get_functiondef"},
 	{"TestScripts/triggers.sql", "pg_trigger_depth suppress_redundant_updates_trigger tsvector_update_trigger tsvector_update_trigger_column"},

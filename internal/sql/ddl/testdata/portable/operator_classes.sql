@@ -55,3 +55,5 @@ CREATE INDEX ON readings USING brin (n) WITH (pages_per_range = 4)
 --> CREATE INDEX
 SELECT count(*) FROM readings WHERE n > 3
 --> 2
+SELECT pg_column_size(n), pg_column_size(repeat('x', n)), pg_column_size(NULL::jsonb) FROM readings WHERE n = 3
+--> 4 | 7 | NULL
