@@ -94,7 +94,7 @@ func (p *partitionedSource) plan(c *compiler, requested request) (result path) {
 	if len(p.leaves) == 0 {
 		return path{node: &exec.Values{FirstSlot: p.table.firstSlot}, estimate: estimate{rowCount: 1}}
 	}
-	ownFilters, leafFilters := partitionSlice(requested.filters, func(filter exec.Expr) bool { return readsAny(filter, exec.SlotSet{p.oidSlot}) })
+	ownFilters, leafFilters := partitionSlice(requested.filters, func(filter exec.Expr) bool { return readsAny(filter, exec.SlotSet{p.oidSlot, p.table.storedRow.Key}) })
 	terms := filterSlice(slices.Concat(mapSlice(leafFilters, listComparisons)...), func(term comparison) bool {
 		isTest := term.operator == "<>" || term.operator == isNullOperator || term.operator == isNotNullOperator
 		return !isTest && !readsAny(term.operand, p.table.slots) && !exec.IsVolatile(term.operand) && !hasCorrelatedSubquery(term.operand)

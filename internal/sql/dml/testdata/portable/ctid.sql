@@ -52,3 +52,7 @@ DELETE FROM parent a WHERE EXISTS (SELECT FROM parent b WHERE b.id = a.id AND b.
 TABLE parent ORDER BY id
 --> 1 | 1
 --> 2 | 2
+UPDATE parent SET n = 0 WHERE ctid = (SELECT ctid FROM parent WHERE id = 2)
+--> UPDATE 1
+SELECT count(*) FROM parent a, LATERAL (SELECT FROM parent b WHERE b.ctid >= a.ctid ORDER BY b.ctid LIMIT 5) later
+--> 3
