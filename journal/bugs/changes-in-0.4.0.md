@@ -30,3 +30,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - A dequeue no longer visits every row that was dequeued in the last few seconds.
 - Queue workers that lock their jobs without `SKIP LOCKED` no longer deadlock.
 - A change feed no longer stops for good at a table that is regional by row and has a serial primary key.
+- After a bulk load, a node no longer stays on slower, blocking syncs of its logs.

@@ -25,7 +25,7 @@ The ratio of the medians, 5.0, is not a gain. The host disturbed the first run. 
 
 - The timeout ended the first run of 0.3.0 during its search, and the second during the final `check shop`. The other four passed that check.
 - Bounded-stale stock reads now miss first. At the sustained rate their p99 was 3.5 to 4.9 ms, and that of local checkouts 16.4 to 22.5 ms.
-- In the first run of b3d7880f, the trials at 4,820 and 4,505 both ended after 1 s, with an operation of eu-west slow every time. The cause is not known.
+- In the first run of b3d7880f, the trials at 4,820 and 4,505 both ended after 1 s, with an operation of eu-west slow every time. That was [probably overload](../design/remaining-cpu.md#trials-that-end-after-one-second).
 - In the first two runs of each commit, 7,272 to 39,091 operations of the 20 s warm-up failed with `53000`. It starts a new cluster at the full first rate.
 
 ## Nine nodes with zones on 9 cores
