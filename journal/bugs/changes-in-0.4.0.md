@@ -31,3 +31,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - Queue workers that lock their jobs without `SKIP LOCKED` no longer deadlock.
 - A change feed no longer stops for good at a table that is regional by row and has a serial primary key.
 - After a bulk load, a node no longer stays on slower, blocking syncs of its logs.
+- The restore of a table is refused if an immutable function that it uses has changed, since its index entries would be wrong.

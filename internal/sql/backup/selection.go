@@ -229,10 +229,10 @@ func (s *selection) resolveByName(original schema.Descriptor) {
 	relation, _ := original.(*schema.Table)
 	switch {
 	case namesake != nil:
+		s.oids[object.OID] = namesake.GetObject().OID
 		if schema.GetNoun(namesake) != schema.GetNoun(original) || !s.isCompatible(original, namesake) {
 			fail(pgerrcode.DatatypeMismatch, `the %s "%s" of the cluster differs from that of the backup`, schema.GetNoun(original), object.Name)
 		}
-		s.oids[object.OID] = namesake.GetObject().OID
 		if userType, isUserType := original.(*schema.UserType); isUserType && userType.ArrayOID != 0 {
 			s.oids[userType.ArrayOID] = namesake.(*schema.UserType).ArrayOID
 		}
@@ -266,10 +266,21 @@ func (s *selection) convertName(original schema.Descriptor) schema.Descriptor {
 func (s *selection) isCompatible(original, namesake schema.Descriptor) bool {
 	if configuration, isConfiguration := original.(*schema.SearchConfiguration); isConfiguration {
 		return slices.EqualFunc(configuration.Mappings[:], namesake.(*schema.SearchConfiguration).Mappings[:], slices.Equal)
+	} else if routine, isRoutine := original.(*schema.Routine); isRoutine {
+		return routine.Volatility != "immutable" || s.hasSameDefinition(routine, namesake.(*schema.Routine))
 	} else if schema.GetTypeNamespace(original) == 0 {
 		return true
 	}
 	return schema.GetTypeNamespace(namesake) != 0 && s.areTypesCompatible(s.source.GetDefinedType(original), s.editor.GetDefinedType(namesake))
+}
+
+// hasSameDefinition applies to immutable functions, whose results may be restored in index entries and partitions.
+func (s *selection) hasSameDefinition(old, current *schema.Routine) bool {
+	body := schema.ReplaceRoutineNames(old.Body, func(oid schema.OID, name string) string {
+		return schema.FormatRoutineQualifier(s.resolveOID(oid)) + "." + name
+	})
+	return body == current.Body && s.resolveOID(old.Result) == current.Result && old.IsStrict == current.IsStrict &&
+		slices.Equal(old.Settings, current.Settings)
 }
 
 func (s *selection) areTypesCompatible(old, current types.Type) bool {

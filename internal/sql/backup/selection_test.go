@@ -137,3 +137,20 @@ func TestPartitionsAreRestoredWithTheirParentOrAsTables(t *testing.T) {
 		expectTrue(t, connection, "SELECT array_agg(note ORDER BY day) = '{public,NULL}' FROM part.early")
 	})
 }
+
+func TestTableIsNotRestoredWithIndexEntriesOfAnotherFunction(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const defineStep = "CREATE OR REPLACE FUNCTION get_step() RETURNS int IMMUTABLE LANGUAGE sql RETURN "
+		const defineAdvance = "CREATE FUNCTION advance(n int) RETURNS int IMMUTABLE LANGUAGE sql RETURN n + get_step()"
+		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, connection, defineStep+"1;"+defineAdvance+
+			"; CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (advance(id)); INSERT INTO t VALUES (1)")
+		testutil.RequireNoError(t, backUpTo(t, connection, location))
+		selection := &jobspb.Selection{Database: "defaultdb", Tables: []string{"t"}}
+		servertest.Execute(t, connection, "DROP TABLE t; DROP FUNCTION advance; DROP FUNCTION get_step;"+defineStep+"2;"+defineAdvance)
+		expectMessage(t, restoreFrom(t, connection, location, selection), `"get_step" of the cluster differs`)
+		servertest.Execute(t, connection, defineStep+"1")
+		testutil.RequireNoError(t, restoreFrom(t, connection, location, selection))
+		expectTrue(t, connection, "SELECT count(*) = 1 FROM t WHERE advance(id) = 2")
+	})
+}
