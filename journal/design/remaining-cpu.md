@@ -15,7 +15,7 @@ Unless stated, other work loaded the machine, so the figures are counts, or samp
 | --- | --- | --- |
 | A log leaves a growing segment as soon as a spare is ready | System calls of `nine-nodes-zones` at 800 a second, one run each | Blocking `fdatasync` calls fell from 467 a second to none, `futex` from 3,800 to 2,700, and the monitor thread's sleeps from 2,200 to 1,350. The calls had 1.1% of the samples |
 | Prefetch the layers of a connection: TLS, backlog, socket, and the reader's stack | Samples in user code of reads, writes and the loop. `three-nodes-zones` at 300 a second, twice | 419 to 398 and 450 to 405 µs per checkout: 0.5 to 1.1% of the total |
-| Call a socket without `os.File`; keep deadlines in the timer heap; notify no channel without a waiter | The same runs | 398 to 382 and 405 to 384 µs: 0.4 to 0.5%. The totals were 3% higher, in layers that it does not touch, which is the spread between equal clusters |
+| Call a socket without `os.File`; keep deadlines in the timer heap; notify no channel without a waiter | The same runs | 398 to 382 and 405 to 384 µs: 0.4 to 0.5%. But both totals were 3% higher, in layers that it does not touch, and level with the build before the prefetches. The cause is not known |
 | The uncached keys of a `MultiGet` share an iterator | `BenchmarkUncachedMultiGet`, three alternating runs | 20 keys take 171 to 201 µs instead of 239 to 280. One key takes 17 to 21 µs, against 15 to 21 |
 
 **The growing segment.** A bulk load can fill the witness log's segments faster than spares are prepared. The next segment is then an empty file, which takes no direct writes,
