@@ -24,4 +24,5 @@ Each test was run once in the shared build with no mutant selected, and all pass
 | The changes of a span's previous owner (S4) | The cluster test had once passed under it. Other terms of `LastChange` can exceed that one | A test of the state machine |
 | The span probe of a bulk insert | The third transaction raced with the rollback of the second, and then read each key | The test orders them |
 | The snapshot of a report's part | `sync.Pool` returned another worker on another processor | The test uses one processor, and has a mutation |
+| The recycling of a query's rows | Likewise. It was detected in 198 of 200 runs | One processor: 200 of 200 |
 | Restarted read replicas (S21) | The test ran three times, and did not assert its precondition | It runs once, and asserts it. It detected its mutation in 90 of 90 runs |

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"reflect"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 // startClusterWithSales gives each of three regions 20,000 sales, which no other region has a replica of.
@@ -99,8 +99,7 @@ func TestReportReadsOneSnapshot(t *testing.T) {
 
 // The workers that run the parts of a report also run forwarded statements.
 func TestForwardedStatementsAfterAReportAreFresh(t *testing.T) {
-	// A sync.Pool has a private element for each processor, so only one processor guarantees the reuse of a worker.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	testutil.UseOneProcessor(t) // The workers are pooled.
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := startClusterWithSales(t, 1)
 		writer := cluster.Connect(cluster.ListNodes("b")[0])

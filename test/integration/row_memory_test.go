@@ -31,6 +31,7 @@ func exchangeMessages(t *testing.T, frontend *pgproto3.Frontend, messages ...pgp
 }
 
 func TestValuesSurviveTheRecyclingOfRows(t *testing.T) {
+	testutil.UseOneProcessor(t) // The memory of rows is pooled.
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
 		connection := cluster.Connect(1)
