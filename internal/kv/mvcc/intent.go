@@ -26,7 +26,7 @@ type Intent struct {
 	// IsOutcomeReported is set if the gateway reports a commit to this leader before it acknowledges that (S27).
 	IsOutcomeReported bool
 
-	// slot is the index in Table.intents, and rows has the history of each write that is no run.
+	// slot is the index in its intentSet, and rows has the history of each write that is no run.
 	slot int
 	rows []*history
 
@@ -68,12 +68,20 @@ func (s *intentSet) remove(intent *Intent) {
 	s.freeSlots = append(s.freeSlots, intent.slot)
 }
 
+// getIntentSet keeps the global intents apart, since a group can have tens of thousands of them.
+func (t *Table) getIntentSet(intent *Intent) *intentSet {
+	if intent.IsGlobal {
+		return &t.globalIntents
+	}
+	return &t.localIntents
+}
+
 // FindOldestLocalIntent returns the lowest Timestamp of an intent without IsGlobal, or hlc.MaxTimestamp. It visits
-// every intent.
+// each of them.
 func (t *Table) FindOldestLocalIntent() hlc.Timestamp {
 	oldest := hlc.MaxTimestamp
-	for _, intent := range t.intents.slots {
-		if intent != nil && !intent.IsGlobal {
+	for _, intent := range t.localIntents.slots {
+		if intent != nil {
 			oldest = min(oldest, intent.Timestamp)
 		}
 	}
@@ -82,7 +90,7 @@ func (t *Table) FindOldestLocalIntent() hlc.Timestamp {
 
 // AddIntent makes readers of the intent's keys aware of it.
 func (t *Table) AddIntent(intent *Intent) {
-	t.intents.add(intent)
+	t.getIntentSet(intent).add(intent)
 	intent.rows = arena.MakeSlice[*history](&t.slab, len(intent.Writes))
 	for i := range intent.Writes {
 		t.prefetchHistories(intent.Writes, i)
@@ -120,7 +128,7 @@ func (t *Table) CommitIntent(intent *Intent, order CommitOrder, preparedAt hlc.T
 
 // RemoveIntent undoes AddIntent, and returns the reads to resume.
 func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
-	t.intents.remove(intent)
+	t.getIntentSet(intent).remove(intent)
 	t.pendingRuns = slices.DeleteFunc(t.pendingRuns, func(run pendingRun) bool { return run.intent == intent })
 	for _, row := range intent.rows {
 		switch {

@@ -39,7 +39,7 @@ func (t *Table) AddCommitIntent(intent *Intent) {
 		t.AddIntent(intent)
 		return
 	}
-	t.intents.add(intent)
+	t.getIntentSet(intent).add(intent)
 	t.pendingRuns = append(t.pendingRuns, pendingRun{intent, intent.Writes})
 }
 

@@ -36,9 +36,10 @@ type Table struct {
 	minIngestedRunBytes int
 
 	// slab holds the histories and all that they own. No method returns memory of it.
-	slab    arena.Slab
-	indexes kvkey.IndexMap[index]
-	intents intentSet
+	slab          arena.Slab
+	indexes       kvkey.IndexMap[index]
+	localIntents  intentSet
+	globalIntents intentSet
 	// overlays is sorted by timestamp.
 	overlays []*overlay
 	// publishedOverlays indexes overlays, also for Fetch, which holds no mutex.
@@ -71,7 +72,7 @@ func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
 // Reset discards everything in memory. Storage is complete through flushed.
 func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
-	t.slab, t.intents = arena.Slab{}, intentSet{}
+	t.slab, t.localIntents, t.globalIntents = arena.Slab{}, intentSet{}, intentSet{}
 	t.indexes, t.overlays, t.pendingRuns = kvkey.IndexMap[index]{}, nil, nil
 	t.buckets, t.byteCount = map[int64]*bucket{}, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed

@@ -102,11 +102,5 @@ func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
 
 // GetFlushLimit implements replica.Machine.
 func (m *Machine) GetFlushLimit() hlc.Timestamp {
-	limit := m.Closed.Get()
-	for pending := range m.listAttempts {
-		if !pending.isDecided() && !pending.intent.IsGlobal {
-			limit = min(limit, pending.timestamp-1)
-		}
-	}
-	return limit
+	return min(m.Closed.Get(), m.Versions.FindOldestLocalIntent()-1)
 }

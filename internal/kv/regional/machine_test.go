@@ -32,7 +32,7 @@ func (r *testReplica) FindCommitRecord(protocol.TxnID, clusterid.GroupID, hlc.Ti
 	return nil, r.mayHaveDropped
 }
 
-func newTestReplica(t *testing.T) *testReplica {
+func newTestReplica(t testing.TB) *testReplica {
 	r := &testReplica{node: replicatest.NewNode(t, testGroup)}
 	r.Machine = NewMachine(r.node.Config, r)
 	if err := r.Load(storage.State{}); err != nil {
@@ -41,7 +41,7 @@ func newTestReplica(t *testing.T) *testReplica {
 	return r
 }
 
-func newTestLeader(t *testing.T) *testReplica {
+func newTestLeader(t testing.TB) *testReplica {
 	leader := newTestReplica(t)
 	leader.StartLeading(1)
 	return leader

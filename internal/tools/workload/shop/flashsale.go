@@ -132,7 +132,7 @@ func (r *run) prepareFlashSale(ctx context.Context) (*flashSaleRun, error) {
 	for _, driver := range r.drivers {
 		if driver.index == sale.homeIndex {
 			series := driver.addSeries("flash sale product page", localReadObjective)
-			driver.addStream(flashSalePageRate, start, func(scheduled time.Duration, random *rand.Rand) {
+			driver.addStream(flashSalePageRate/float64(r.config.ShardCount), start, func(scheduled time.Duration, random *rand.Rand) {
 				driver.readProductPage(series, scheduled, r.dataset.getFlashSaleSKU(random.IntN(flashSaleProductCount)))
 			})
 		}
