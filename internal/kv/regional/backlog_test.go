@@ -11,10 +11,9 @@ import (
 	"regionsql/internal/kvrow"
 )
 
-// newFollowerWithBacklog returns a follower with attemptCount global attempts that add to one row. Attempt i
-// has committed at getBacklogCommit(i), and its outcome is not logged.
-func newFollowerWithBacklog(t testing.TB, attemptCount int) *testReplica {
-	leader, follower := newTestLeader(t), newTestReplica(t)
+// prepareBacklog returns replicas with attemptCount undecided global attempts that add to one row.
+func prepareBacklog(t testing.TB, attemptCount int) (leader, follower *testReplica) {
+	leader, follower = newTestLeader(t), newTestReplica(t)
 	leader.prepareWrite(protocol.OnePhase, 10)
 	replicatest.Replicate(t, 20, &leader.State, &follower.State)
 	for i := range attemptCount {
@@ -26,6 +25,12 @@ func newFollowerWithBacklog(t testing.TB, attemptCount int) *testReplica {
 		leader.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))
 		replicatest.Replicate(t, now+1, &leader.State, &follower.State)
 	}
+	return leader, follower
+}
+
+// newFollowerWithBacklog is prepareBacklog after attempt i has committed at getBacklogCommit(i). No outcome is logged.
+func newFollowerWithBacklog(t testing.TB, attemptCount int) *testReplica {
+	_, follower := prepareBacklog(t, attemptCount)
 	participants := []protocol.Participant{{Group: testGroup.ID, Attempt: 1}}
 	for i := range attemptCount {
 		follower.LearnCommit(&protocol.CommitRecord{Txn: getTxnID(i), Timestamp: getBacklogCommit(i), Participants: participants})
@@ -44,6 +49,25 @@ func TestNewLeaderEndsEachCommitWaitOfABacklogInTurn(t *testing.T) {
 		if count, expected := successor.Leader.Locks.CountOwners(), attemptCount-i-1; count != expected {
 			t.Fatalf("%d transactions have locks after the commit wait of number %d, expected %d", count, i, expected)
 		}
+	}
+}
+
+func TestBacklogIsAbortedByABoundedNumberOfQueries(t *testing.T) {
+	leader, _ := prepareBacklog(t, maxAbortQueryCount+10)
+	now := origin.Add(2 * protocol.MaxGlobalAttemptAge)
+	// The first round's queries end without an answer.
+	for round, expectedCount := range []int{maxAbortQueryCount, maxAbortQueryCount, 10, 0} {
+		queries := leader.QueryOverdue(now)
+		if extraCount := len(leader.QueryOverdue(now)); len(queries) != expectedCount || extraCount != 0 {
+			t.Fatalf("round %d has %d and then %d queries, expected %d and 0", round, len(queries), extraCount, expectedCount)
+		}
+		for _, query := range queries {
+			leader.FinishQuery(query, 0, round > 0, replicatest.WithLease(now))
+		}
+	}
+	replicatest.Replicate(t, now, &leader.State)
+	if count := leader.CountPending(); count != 0 {
+		t.Errorf("%d attempts remain", count)
 	}
 }
 

@@ -7,6 +7,10 @@ import (
 	"regionsql/internal/kv/replica"
 )
 
+// maxAbortQueryCount bounds a replica's running queries with an AbortRecord. An overloaded leader hears late of the
+// outcomes of all its global attempts, and a query for each would keep it overloaded. The others are found again later.
+const maxAbortQueryCount = 1024
+
 // OutcomeQuery asks the host to find the outcome of an attempt whose gateway has not reported it, and
 // then to call FinishQuery.
 type OutcomeQuery struct {
@@ -59,6 +63,12 @@ func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []Outc
 	if !pending.isLogged || pending.state != undecided {
 		return queries
 	}
+	if pending.Mode == protocol.Global {
+		if m.abortQueryCount == maxAbortQueryCount {
+			return queries
+		}
+		m.abortQueryCount++
+	}
 	pending.state = querying
 	return append(queries, pending.completeQuery(query))
 }
@@ -81,6 +91,9 @@ func (a *attempt) completeQuery(query OutcomeQuery) OutcomeQuery {
 
 // FinishQuery takes the result of query. If isKnown is set, commitTimestamp is the outcome.
 func (m *Machine) FinishQuery(query OutcomeQuery, commitTimestamp hlc.Timestamp, isKnown bool, now replica.Instant) {
+	if query.AbortRecord != nil {
+		m.abortQueryCount--
+	}
 	pending := query.attempt
 	if pending.state != querying {
 		return
