@@ -2,14 +2,13 @@
 // transactions, replication and heartbeats go first, and refuses those that wait too long.
 //
 // It measures that queue directly, with a probe that takes one pass through the ready work, so waits
-// for the WAN, a disk or a lock never count as load. During an overload a fixed number of transactions
+// for the WAN, a disk or a lock never count as load. During an overload a quota of transactions
 // starts per pass. That needs no tuning to the workload, and admits at once when the CPUs are idle.
 // journal/design/admission-control.md has the alternatives.
 package admission
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,6 @@ const (
 	overloadWindow    = 100 * time.Millisecond
 	minSlowProbeCount = 3
 
-	// admissionsPerProcessor transactions start per pass. Fewer would shrink the batches of the layers below.
-	admissionsPerProcessor = 32
 	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals, each
 	// of which costs half as much as a short query. A waiter that is not yet refused costs nothing.
 	refusalsPerAdmission = 1
@@ -46,6 +43,10 @@ var errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
 
 // Controller admits the transactions of one node. It is safe for concurrent use.
 type Controller struct {
+	// MeasureBusyTime returns the cumulative time without a spare processor. If it is nil, the quota never grows.
+	// It must be set before Run.
+	MeasureBusyTime func() time.Duration
+
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
 	waiterAdded  chan struct{}
@@ -76,6 +77,7 @@ func (c *Controller) Run(ctx context.Context, probe func() time.Duration) {
 // runOverload returns once there is neither a queue nor a recent backlog.
 func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 	c.isOverloaded.Store(true)
+	sizer := newQuotaSizer(c.MeasureBusyTime)
 	// backlogTime rises during the passes that leave waiters over, and falls only while there is no queue for a CPU.
 	// Near saturation half of the passes leave no waiter over, but the node has no capacity to drain a burst.
 	for backlogTime := overloadWindow; ; {
@@ -83,7 +85,8 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 		if backlogTime >= sustainedBacklogTime {
 			timeout = sustainedTimeout
 		}
-		hasBacklog, isBusy := c.startPass(timeout), hasQueue()
+		hasBacklog, isBusy := c.startPass(sizer.getQuota(), timeout), hasQueue()
+		sizer.recordPass(time.Since(start), hasBacklog)
 		if hasBacklog {
 			backlogTime = min(backlogTime+time.Since(start), 2*sustainedBacklogTime)
 			continue
@@ -103,8 +106,7 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 }
 
 // startPass renews the quota, admits waiters with it, and refuses some that have waited for timeout.
-func (c *Controller) startPass(timeout time.Duration) (hasBacklog bool) {
-	quota := admissionsPerProcessor * runtime.GOMAXPROCS(0)
+func (c *Controller) startPass(quota int, timeout time.Duration) (hasBacklog bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()

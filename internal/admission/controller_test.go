@@ -17,11 +17,16 @@ const passDuration = 10 * time.Millisecond
 type node struct {
 	*Controller
 	isBusy atomic.Bool
+	// spareTime, in nanoseconds, is the total of the busy passes during which hasSpareCPU was set.
+	hasSpareCPU atomic.Bool
+	spareTime   atomic.Int64
 }
 
 func startOverloadedNode(t *testing.T) *node {
 	n := &node{Controller: NewController()}
 	n.isBusy.Store(true)
+	start := time.Now()
+	n.MeasureBusyTime = func() time.Duration { return time.Since(start) - time.Duration(n.spareTime.Load()) }
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	t.Cleanup(func() { cancel(); running.Wait() })
@@ -31,6 +36,9 @@ func startOverloadedNode(t *testing.T) *node {
 				return MeasureQueueDelay(nil)
 			}
 			time.Sleep(passDuration)
+			if n.hasSpareCPU.Load() {
+				n.spareTime.Add(int64(passDuration))
+			}
 			return passDuration
 		})
 	})
@@ -43,8 +51,6 @@ type outcome struct {
 	maxWait                     time.Duration
 }
 
-func getQuota() int { return admissionsPerProcessor * runtime.GOMAXPROCS(0) }
-
 // offerLoad starts loads[class] quotas of transactions in each of passCount passes. The result waits for their outcomes.
 func (n *node) offerLoad(passCount int, loads [classCount]float64) (waitForOutcomes func() [classCount]outcome) {
 	var clients sync.WaitGroup
@@ -54,7 +60,7 @@ func (n *node) offerLoad(passCount int, loads [classCount]float64) (waitForOutco
 		// A pass starts at this same instant. It goes first, so that each finds the same number of arrivals.
 		synctest.Wait()
 		for class, load := range loads {
-			for range int(load * float64(getQuota())) {
+			for range int(load * float64(getBaseQuota())) {
 				clients.Go(func() {
 					start := time.Now()
 					err := n.Wait(context.Background(), Class(class))
@@ -104,8 +110,8 @@ func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 		defer n.offerLoad(2*passCount, loads)()
 		outcomes := n.offerLoad(passCount, loads)()
 		blocks, writes, reads := outcomes[Block], outcomes[Write], outcomes[Read]
-		if total := blocks.admittedCount + writes.admittedCount + reads.admittedCount; total < (passCount-1)*getQuota() || total > (passCount+7)*getQuota() {
-			t.Errorf("%d admissions, expected about %d", total, passCount*getQuota())
+		if total := blocks.admittedCount + writes.admittedCount + reads.admittedCount; total < (passCount-1)*getBaseQuota() || total > (passCount+7)*getBaseQuota() {
+			t.Errorf("%d admissions, expected about %d", total, passCount*getBaseQuota())
 		}
 		if ratio := float64(reads.admittedCount) / float64(writes.admittedCount); blocks.refusedCount > 0 || ratio < 1.9 || ratio > 2.1 {
 			t.Errorf("outcomes %+v, expected no refused block and two reads per write", outcomes)
@@ -116,6 +122,41 @@ func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 		n.isBusy.Store(false)
 		if time.Sleep(3 * sustainedBacklogTime); n.isOverloaded.Load() {
 			t.Error("the overload did not end")
+		}
+	})
+}
+
+func TestNodeWithSpareProcessorsAdmitsMoreThanTheBaseQuota(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		loads := [classCount]float64{Read: 1.5}
+		n.hasSpareCPU.Store(true)
+		defer n.offerLoad(100, loads)()
+		if reads := n.offerLoad(100, loads)()[Read]; reads.refusedCount > 0 {
+			t.Errorf("with spare processors: %+v, expected no refusal", reads)
+		}
+		n.hasSpareCPU.Store(false)
+		defer n.offerLoad(150, loads)()
+		if reads := n.offerLoad(100, loads)()[Read]; reads.refusedCount == 0 || reads.admittedCount > 107*getBaseQuota() {
+			t.Errorf("without spare processors: %+v, expected %d admissions per pass", reads, getBaseQuota())
+		}
+	})
+}
+
+func TestQuotaIsBoundedAndShrinksAfterLongPasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sizer := newQuotaSizer(func() time.Duration { return 0 })
+		for _, phase := range []struct {
+			pass          time.Duration
+			hasBacklog    bool
+			expectedScale int
+		}{{passDuration, false, 1}, {passDuration, true, maxScale}, {maxGrowingPass + 1, true, 1}} {
+			for range 100 {
+				time.Sleep(phase.pass)
+				sizer.recordPass(phase.pass, phase.hasBacklog)
+			}
+			if quota := sizer.getQuota(); quota != phase.expectedScale*getBaseQuota() {
+				t.Errorf("quota %d after the passes of %+v, with a base of %d", quota, phase, getBaseQuota())
+			}
 		}
 	})
 }
@@ -157,11 +198,11 @@ func TestWaitEndsWithItsContext(t *testing.T) {
 
 func TestRefusalsPerPassAreBounded(t *testing.T) {
 	controller := NewController()
-	for range 10 * getQuota() {
+	for range 10 * getBaseQuota() {
 		controller.queue.push(Read, time.Now().Add(-time.Minute))
 	}
-	controller.startPass(sustainedTimeout)
-	if count, expected := controller.CountWaiters(), (9-refusalsPerAdmission)*getQuota(); count != expected {
+	controller.startPass(getBaseQuota(), sustainedTimeout)
+	if count, expected := controller.CountWaiters(), (9-refusalsPerAdmission)*getBaseQuota(); count != expected {
 		t.Errorf("%d waiters remain, expected %d", count, expected)
 	}
 }

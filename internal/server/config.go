@@ -66,6 +66,8 @@ type Config struct {
 	Clock *hlc.Clock
 	// Scheduler runs the connections on event loops. Without one, each is a goroutine.
 	Scheduler *eventloop.Scheduler
+	// MeasureBusyTime, unless nil, is for admission control. A meter has one caller, so it is not that of Placement.
+	MeasureBusyTime func() time.Duration
 	// Network carries traffic between nodes, ClientNetwork SQL and HTTP. Both default to TCP.
 	Network, ClientNetwork transport.Network
 	FS                     vfs.FS

@@ -268,7 +268,7 @@ func (n *instance) openJobs(l *layers) {
 func (n *instance) openSQL(self *identity, l *layers, notifications notify.Config) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
-		Version: n.Version, Cluster: l.health, Dial: n.ClientNetwork.Dial,
+		Version: n.Version, Cluster: l.health, Dial: n.ClientNetwork.Dial, MeasureBusyTime: n.MeasureBusyTime,
 		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs, Feeds: l.feeds, Notifications: notifications,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },

@@ -17,6 +17,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -72,6 +73,8 @@ type Config struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
 	IsFollower func() bool
+	// MeasureBusyTime becomes admission.Controller.MeasureBusyTime.
+	MeasureBusyTime func() time.Duration
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
 	// Feeds, unless nil, enables logical replication and archives. Dial then connects subscriptions to their publishers.
@@ -139,6 +142,7 @@ func NewEngine(config Config) *Engine {
 		Transport: config.Transport, ListPeers: config.ListPeers, FindNode: getSessionNode,
 	})
 	e.forwarding = forward.NewNode(e.ctx, &e.node, e.locks, e.metrics.forwards)
+	e.admission.MeasureBusyTime = config.MeasureBusyTime
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	e.background.Go(e.watchLeadership)
 	e.background.Go(func() { e.node.TableStatistics.Run(e.ctx, e.node.ReadCatalog) })
