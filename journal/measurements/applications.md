@@ -22,7 +22,11 @@ Medusa's migration catches the error of `CREATE TEXT SEARCH CONFIGURATION`. So i
 | Miniflux 2.3.6 | Its migrations; a feed, text search and read marks | The type `inet` |
 | Unleash 8.2 | Its migrations; flags, strategies, metrics and reports, in 31 requests | A temporary table with `ON COMMIT`, `inet`, `ctid`, a BRIN index and `pg_column_size` |
 
-All of these are fixed. A first fix of each blocker hid the next one, so Unleash took five runs.
+All of these are fixed, and the three did their tasks on one node and on five regions. There Unleash's 397 migrations took 8 minutes, and Miniflux's over 2,
+while they shared the catalog lock. drizzle-kit pushed two versions of a schema twice each, and found no change the second time.
+
+The first `ctid` gave a wrong result on a partitioned table: the planner pushed the condition into the partitions, below the operator that computes the key.
+Only the run of the script on a cluster chose such a plan.
 
 ## Statements
 
