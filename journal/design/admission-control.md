@@ -124,3 +124,8 @@ unchanged build, on 6 cores each. None was kept.
 | Watch the context at once, which saves each waiter a timer and a wake-up; four pairs | -1 to +3% | 337 to 444, against 337 to 373 |
 | Two refusals for three admissions; one pair | +4% | 425 against 342 |
 | 64 admissions per processor and pass; two pairs | +6%, +6% | 354 against 329; 366 against 249 |
+
+## A quota that grows
+
+On separate machines a pass mostly waits for a network, and the fixed quota refused work while processors were idle.
+[The measurements of the peak](../measurements/peak.md#nodes-refused-work-while-their-processors-were-idle) have the change.
