@@ -32,3 +32,5 @@ The changelog has a page for each release, so this entry keeps the full list.
 - A change feed no longer stops for good at a table that is regional by row and has a serial primary key.
 - After a bulk load, a node no longer stays on slower, blocking syncs of its logs.
 - The restore of a table is refused if an immutable function that it uses has changed, since its index entries would be wrong.
+- A leader that takes over tens of thousands of cross-region commits no longer stalls its node for over 10 s, and an overloaded one no longer starts a query for each.
+- A node whose processors are idle refuses less when its network or hypervisor is slow.

@@ -54,7 +54,7 @@ so a saturated node behaves as before. The cost is that idle gateways can queue 
 
 | Build | Confirmed a second | Other operations |
 | --- | --- | --- |
-| 03a55d14 | 33,000 for 4 s, then none | **None succeeded in any region for about 12 s** |
+| 03a55d14 | 33,000 at most, and none after 14 s | **None succeeded in any region for about 12 s** |
 | With the first two fixes | 34,000 to 39,000 for 12 s, then falling to 500 | At least 69% of product pages succeeded |
 | With the third, and the growing quota | 33,000 for 4 s, then 4,000, rising to 12,000 | At least 57% |
 
@@ -74,3 +74,4 @@ In the last run the global leader's machine lost 3.7 of its vCPUs, so it does no
 CPU time in the last run. [A cut has the same cost](separate-machines.md#a-cut-costs-the-other-regions-cpu). Nothing refuses a transaction because a leader in another region is overloaded.
 
 The drivers had two defects of their own: each shard of a region offered that region's whole sale, and ran its own repricing. Both were fixed before these runs.
+Each shard also read the sale's product pages at the whole rate, which the first of the three sales still had.
