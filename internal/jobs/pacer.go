@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"regionsql/internal/admission"
 	"regionsql/internal/base/ctxtime"
@@ -44,6 +45,7 @@ type pacer struct {
 	countClientRequests                           func() uint64
 	pauses                                        prometheus.Counter
 	slots, runningBytes, sortBuffers, spanWorkers *semaphore.Weighted
+	splits                                        *rate.Limiter
 
 	// mutex guards the following fields. requestCount is the result of countClientRequests at windowStart.
 	mutex                             sync.Mutex
@@ -56,6 +58,7 @@ func (r *Registry) newPacer() *pacer {
 		measureQueueDelay: r.measureQueueDelay, countClientRequests: r.config.CountClientRequests, pauses: r.metrics.pauses,
 		slots: semaphore.NewWeighted(slotCount), runningBytes: semaphore.NewWeighted(maxRunningBytes),
 		sortBuffers: semaphore.NewWeighted(sortBufferCount), spanWorkers: semaphore.NewWeighted(maxSpanWorkers),
+		splits: rate.NewLimiter(rate.Every(splitInterval), 1),
 	}
 }
 

@@ -83,6 +83,8 @@ type Config struct {
 	SetPins func([]hlc.Timestamp)
 	// EstimateBytes returns the size of the rows in spans, from a sample that it reads with scan.
 	EstimateBytes func(spans []kvkey.Span, scan func([]kv.Scan) error) (int64, error)
+	// FindMiddleKey, unless nil, returns a key that divides the stored rows of span into similar parts, or nil if it is small.
+	FindMiddleKey func(span kvkey.Span) []byte
 }
 
 // Registry is a node's access to the jobs of the cluster. It is safe for concurrent use.

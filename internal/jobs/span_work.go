@@ -13,6 +13,8 @@ import (
 const (
 	// maxSpanWorkers bounds the concurrent calls of Kind.ProcessSpan on a node, each of which may buffer whole files.
 	maxSpanWorkers = 4
+	// splitInterval lets the requests of a node's last split arrive before it judges its free workers again.
+	splitInterval = 300 * time.Millisecond
 	// sharedStateLifetime is how long a node keeps a result of LoadSharedState after its last use.
 	sharedStateLifetime = 30 * time.Second
 )
@@ -56,6 +58,21 @@ func (s *SpanWork) RecordProgress(next []byte, rowCount, byteCount int64, output
 		w.outputs = append(w.outputs, output)
 	}
 	w.registry.metrics.rows.WithLabelValues(w.record.Kind).Add(float64(rowCount))
+}
+
+// TrySplit reports whether the call should end at next, because this node has a free worker for half of the keys from there on.
+func (s *SpanWork) TrySplit(next []byte) bool {
+	p, findMiddleKey := s.registry.pacer, s.registry.config.FindMiddleKey
+	if findMiddleKey == nil || !p.spanWorkers.TryAcquire(1) {
+		return false
+	}
+	p.spanWorkers.Release(1)
+	key := findMiddleKey(kvkey.Span{Start: next, End: s.Span.End})
+	if key == nil || !p.splits.Allow() {
+		return false
+	}
+	s.worker.splitKey = key
+	return true
 }
 
 // SetRemainingBytes replaces the sample from which the job's percent_done is estimated.

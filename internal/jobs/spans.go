@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -113,12 +114,20 @@ func convertSpan(span *jobspb.Span) kvkey.Span {
 func (d *dispatcher) splitByGroup(t *task) clusterid.GroupID {
 	group, boundary := d.registry.config.Router.RouteSpan(convertSpan(t.span), false)
 	if boundary != nil {
-		d.progress.update(func() {
-			d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})
-			t.span = &jobspb.Span{Start: t.span.Start, End: boundary}
-		})
+		d.splitTask(t, boundary)
 	}
 	return group
+}
+
+// splitTask moves the keys of t from boundary on to a new task, unless either part would be empty.
+func (d *dispatcher) splitTask(t *task, boundary []byte) {
+	if bytes.Compare(t.span.Start, boundary) >= 0 || bytes.Compare(boundary, t.span.End) >= 0 {
+		return
+	}
+	d.progress.update(func() {
+		d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})
+		t.span = &jobspb.Span{Start: t.span.Start, End: boundary}
+	})
 }
 
 func (d *dispatcher) runTask(t *task) error {
@@ -146,6 +155,7 @@ func (d *dispatcher) runTask(t *task) error {
 			retries = retrySchedule{}
 		}
 		if err == nil {
+			d.splitTask(t, response.SplitKey)
 			continue
 		} else if !retries.recordFailure(d.registry.findKind(d.record.Kind), err) {
 			return MarkFinal(err)

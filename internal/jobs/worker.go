@@ -58,6 +58,7 @@ type worker struct {
 	deadline time.Time
 	batches  []*startedBatch
 	outputs  [][]byte
+	splitKey []byte
 }
 
 // startedBatch outlives the keys of a Batch.
@@ -99,7 +100,7 @@ func (r *Registry) runWork(ctx context.Context, request *jobspb.WorkRequest) *jo
 
 // describeProgress counts the batches before the first that has not committed.
 func (w *worker) describeProgress() *jobspb.WorkResponse {
-	response, remaining := &jobspb.WorkResponse{Totals: new(jobspb.Totals), Outputs: w.outputs}, w.unread
+	response, remaining := &jobspb.WorkResponse{Totals: new(jobspb.Totals), Outputs: w.outputs, SplitKey: w.splitKey}, w.unread
 	for _, batch := range w.batches {
 		if batch.totals == nil {
 			remaining.Start = batch.firstKey

@@ -260,6 +260,10 @@ func (n *instance) openJobs(l *layers) {
 		EstimateBytes: func(spans []kvkey.Span, scan func([]kv.Scan) error) (int64, error) {
 			return tablestats.EstimateBytes(spans, scan)
 		},
+		FindMiddleKey: func(span kvkey.Span) []byte {
+			group, _ := l.host.Router.RouteSpan(span, false)
+			return l.host.Engine.FindMiddleKey(group, span)
+		},
 	})
 	l.host.Engine.SetClientCheck(l.jobs.ServesClients)
 	admin.RegisterRegionJobs(l.jobs, l.placement)

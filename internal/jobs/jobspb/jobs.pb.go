@@ -720,8 +720,10 @@ type WorkResponse struct {
 	Totals    *Totals `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
 	Error     *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// leader is the node that should get the next request, or 0.
-	Leader        uint32   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Outputs       [][]byte `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Leader  uint32   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Outputs [][]byte `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// split_key, unless empty, starts the part of remaining that should become a task of its own.
+	SplitKey      []byte `protobuf:"bytes,6,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *WorkResponse) GetLeader() uint32 {
 func (x *WorkResponse) GetOutputs() [][]byte {
 	if x != nil {
 		return x.Outputs
+	}
+	return nil
+}
+
+func (x *WorkResponse) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
 	}
 	return nil
 }
@@ -911,13 +920,14 @@ const file_jobs_proto_rawDesc = "" +
 	"\x18lock_timeout_nanoseconds\x18\x06 \x01(\x03R\x16lockTimeoutNanoseconds\x12\x1b\n" +
 	"\tis_sorted\x18\a \x01(\bR\bisSorted\x12\x17\n" +
 	"\x04call\x18\b \x01(\fH\x00R\x04call\x88\x01\x01B\a\n" +
-	"\x05_call\"\xd1\x01\n" +
+	"\x05_call\"\xee\x01\n" +
 	"\fWorkResponse\x122\n" +
 	"\tremaining\x18\x01 \x01(\v2\x14.regionsql.jobs.SpanR\tremaining\x12.\n" +
 	"\x06totals\x18\x02 \x01(\v2\x16.regionsql.jobs.TotalsR\x06totals\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x15.regionsql.jobs.ErrorR\x05error\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x18\n" +
-	"\aoutputs\x18\x05 \x03(\fR\aoutputs\"#\n" +
+	"\aoutputs\x18\x05 \x03(\fR\aoutputs\x12\x1b\n" +
+	"\tsplit_key\x18\x06 \x01(\fR\bsplitKey\"#\n" +
 	"\aOutputs\x12\x18\n" +
 	"\aoutputs\x18\x01 \x03(\fR\aoutputs*\\\n" +
 	"\x05State\x12\v\n" +

@@ -176,7 +176,7 @@ func (e *exporter) exportFiles(ctx context.Context, txn kv.Txn, work *jobs.SpanW
 	var upload errgroup.Group
 	var encoders [2]entryEncoder
 	scans := []kv.Scan{{Span: work.Span, Limit: exportPageRows}}
-	for count := 0; !scans[0].Done && (count == 0 || time.Now().Before(work.Deadline)); count++ {
+	for count := 0; !scans[0].Done && (count == 0 || time.Now().Before(work.Deadline) && !work.TrySplit(scans[0].Span.Start)); count++ {
 		encoder := &encoders[count%len(encoders)]
 		file, err := e.fillFile(ctx, txn, work, scans, encoder)
 		if uploadErr := upload.Wait(); uploadErr != nil {
