@@ -34,3 +34,4 @@ The changelog has a page for each release, so this entry keeps the full list.
 - The restore of a table is refused if an immutable function that it uses has changed, since its index entries would be wrong.
 - A leader that takes over tens of thousands of cross-region commits no longer stalls its node for over 10 s, and an overloaded one no longer starts a query for each.
 - A node whose processors are idle refuses less when its network or hypervisor is slow.
+- A `LATERAL` subquery no longer runs once per row of a cross product.

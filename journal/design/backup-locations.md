@@ -9,7 +9,11 @@ Copying a replica's tables would be as fast as a plain copy. But a store mixes g
 witnesses have it. So a worker scans rows. A third of the CPU time is the scan of Pebble, and a fifth Zstandard. The files have 97 MiB, and the stream with S2 has 149.
 
 One span of one index in one group has one reader. So a table that is still one group is backed up at about 2 million rows a second however many nodes there are, and at
-0.8 million while a load's runs are being rewritten. Dividing a span by a sample of its keys is the next step.
+0.8 million while a load's runs are being rewritten.
+
+A worker now halves its span, at the start of one of Pebble's tables, while its node has a free worker. Fixed parts would need sizes in the plan, and would not help the last large span.
+Three backups each of 30 million rows in one region of three nodes took 12.9, 13.5 and 18.1 s before, and 8.7, 9.3 and 11.0 s after, at a load average of 130. With 8 million rows, and just after a restart
+of all nodes, the difference was within the noise.
 
 ## The snapshot
 
@@ -43,4 +47,6 @@ One database or table gets new OIDs. They are found by the type of a descriptor'
 | One move of 1.6 million, 3 µs per row, on a compacted store | 6.8 s | 19 |
 | Backup of 8 million rows | 21 s | 23 |
 
-Larger pages miss the objective, so they stay at 512. Moves now pay 3 µs per row. Compactions took 40% of the CPU time beside the first moves, and the pace alone does not bound them.
+Larger pages miss the objective, so they stay at 512. One pause per four such pages was inconclusive, and not adopted: at a load average of 110 to 150 the build took 27 and 25 s against 28 and 28,
+most of each beside the shop, whose p99 was 50 to 59 ms with either and without a build. In another run on that machine, 0.3.0 took 12 to 13 s and raised the p99 from 38 to 119 ms; the paced build took 30 s, with 49 and 53 ms.
+Moves now pay 3 µs per row. Compactions took 40% of the CPU time beside the first moves, and the pace alone does not bound them.

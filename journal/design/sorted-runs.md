@@ -26,6 +26,29 @@ continues for seconds after the last commit: `count(*)` of 6 million rows took 7
 We wrongly assumed that the load's keys ascend. They are only mostly ordered, so a fast path for strictly ordered spills was never used, and was replaced.
 Pebble's `IngestSplit` created no virtual table, and stays off.
 
+## Ingestion at the flush
+
+A restore wrote each byte of a replica seven times: 346 MB of chunks through the memtable, 185 MB of ingested rows, and compactions of both, 1.3 GB in all. Two changes remove that.
+
+1. The flush that reaches inline runs ingests their rows, with its other changes and the flush timestamp. It never stores their chunks.
+2. A table ends at each gap between runs. Before, all runs of one index shared it. A group restores several stripes at once, so each table spanned earlier rows, entered level 0, and was compacted down.
+
+Single runs of a restore of 30 million rows into six nodes on 6 cores, at a load average of 60 to 150. The CPU time includes the next 10 s; in the first three runs compactions continued after that.
+
+| Variant | Restore, s | CPU, s | Written by one node, MB | Highest resident size, MiB |
+| --- | --- | --- | --- | --- |
+| Before | 46 | over 301 | | 1,921 |
+| Only the first | 48 | over 305 | 1,700 | 2,081 |
+| Only the second | 50 | over 295 | | 2,054 |
+| **Both** | **25** | **121** | **413** | 2,073 |
+| Both, with Pebble's `IngestSplit` | 28 | 131 | 408 | 2,078 |
+
+We wrongly expected the first to suffice: with 8 million rows in one group it cut the CPU time from 64 to 37 s, though not the 6.3 s of the restore.
+
+- The tables have 0.8 MB on average, and nothing merges them. That would be 80,000 files for 60 GB, of which 4,096 stay open. Reads from such a store were not measured.
+- The node's one flushing goroutine now writes those rows, so other groups' flushes can wait behind up to 256 MiB of a group's runs.
+- `COPY` stages its chunks before it commits, and gains nothing. Its load of 30 million rows took 51 s, and the replicas worked for over 25 s more.
+
 ## Moves
 
 A move of 1,012,227 rows on an idle cluster took 0.82 s, of which 0.5 s is the wait after the last run. Moves were paced at 88,000 rows a second before.
