@@ -352,7 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
 | [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops just before the first commit that a copy lacks |
 | [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
-| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Open; waiting for stalled holds spreads cross-region waits |
+| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Fixed within a group; open across groups |
 | [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |
 | [A mutation that only `RETURNING` reads ran before the statement](returning-reads-mutation-early.md) | It runs after the first row |
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |

@@ -1,6 +1,6 @@
 # Two local blocks that lock rows in the same order can deadlock
 
-Open. Found by a model testing the lock fixes. Block B reserves hot row X, and stalls on row Y behind a cross-region hold. Block L locks X ahead of B's hold.
+Open for rows in different groups. Found by a model testing the lock fixes. Block B reserves hot row X, and stalls on row Y behind a cross-region hold. Block L locks X ahead of B's hold.
 The stall ends, B locks Y, and its `COMMIT` waits for L's lock on X. L then locks Y and gets `40P01`. No data is wrong, and the client can retry.
 
 **Cause.** `AcquirePreceding` treats the hold of a stalled transaction as a global one. Unlike a global hold, its prepare waits for the preceding lock (`HoldsEscrow`), which reverses the order on X.
@@ -13,4 +13,10 @@ Making a block's first lock on a hot row wait also removes this deadlock, but [t
 
 **Not tried.** Limiting that rule to the locks of blocks, which still contradicts the last of those tests. Letting B commit under L's lock, which would turn L's `40P01` into `40001`.
 
-**Test.** The known-issue script `ordered-locks-deadlock.py`.
+**Partial fix.** B's commit must wait for L anyway. So its next request in the group of X, the stalled one included, now waits for L before it locks anything, and L gets Y first.
+`TestMixedCarts -mix-duration 15s`, one run each, had the same figures at 400 checkouts a second. At 900, 7.7% instead of 7.4% of the ordinary local checkouts took over 25 ms.
+`TestLockPrecedesALocalHoldAfterItsStall` no longer expects B's statement to return while L is open.
+
+**What remains.** The leader of another group does not know of L. B would have to ask X's leader after its stall, and withdraw its lock on Y to wait.
+
+**Tests.** `TestLockThatPrecedesAStalledHoldDoesNotDeadlock`, and the known-issue script `ordered-locks-deadlock.py` for two groups.

@@ -114,19 +114,39 @@ func TestLockPrecedesALocalHoldAfterItsStall(t *testing.T) {
 		runLockTest(t, func(c *lockTest) {
 			remote := c.openSession(7, "BEGIN", formatDeposit(2))
 			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
-			stalled := c.startStatements(buyer, formatAccountLock(2))
+			buyerCommit := c.startStatements(buyer, formatAccountLock(2), "COMMIT")
 			time.Sleep(500 * time.Millisecond)
 			for range 4 {
 				c.expectCode(locker, "", formatDeposit(1))
 			}
 			c.expectCode(locker, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'", formatAccountLock(1))
 			c.expectCode(remote, "", "COMMIT")
-			c.expectResult(stalled, "")
-			buyerCommit := c.startStatements(buyer, "COMMIT")
 			time.Sleep(200 * time.Millisecond)
 			c.expectCode(locker, "", statement, "COMMIT")
 			c.expectResult(buyerCommit, "")
 			servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = "+expectedBalance+" FROM accounts WHERE id = 1")
+		})
+	}
+}
+
+// Both blocks use row 1 before row 2. The locker passes the buyer on row 1, so it must also get row 2 first.
+func TestLockThatPrecedesAStalledHoldDoesNotDeadlock(t *testing.T) {
+	for remoteStatement, buyerStatement := range map[string]string{
+		formatDeposit(2): formatAccountLock(2), formatAccountLock(2): formatDeposit(2),
+	} {
+		runLockTest(t, func(c *lockTest) {
+			remote := c.openSession(7, "BEGIN", remoteStatement)
+			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
+			buyerCommit := c.startStatements(buyer, buyerStatement, "COMMIT")
+			time.Sleep(500 * time.Millisecond)
+			for range 4 {
+				c.expectCode(locker, "", formatDeposit(1))
+			}
+			c.expectCode(locker, "", "BEGIN", formatAccountLock(1))
+			c.expectCode(remote, "", "COMMIT")
+			time.Sleep(500 * time.Millisecond)
+			c.expectCode(locker, "", formatAccountLock(2), "COMMIT")
+			c.expectResult(buyerCommit, "")
 		})
 	}
 }

@@ -21,4 +21,8 @@ var lockMutations = []mutation{
 	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "sql/exec/lock.go", "min(2*rowCount,", "min(rowCount,"},
 	{integrationPackage, "TestRetriedMigrationDoesNotDeadlockWithAnotherDatabase", "kv/txn/optional_lock.go",
 		"read.LockShared && t.retry.history.hasLockedSchema", "false"},
+	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/replica/locking_read.go",
+		"conflict != nil && request.LockRows == kv.LockWait", "conflict != nil && false"},
+	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/regional/escrow.go",
+		"FindPrecedingLock(owner); conflict != nil", "FindPrecedingLock(owner); conflict != nil && false"},
 }

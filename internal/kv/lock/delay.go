@@ -85,6 +85,21 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 // MarkStalled follows a SetGlobalTxn that only a stall has caused, if the transaction accepts the loss of its locks.
 func (o *Owner) MarkStalled() { o.hasStalled = true }
 
+// FindPrecedingLock returns the conflict with an exclusive lock that has preceded a hold of owner during its stall, or nil.
+// The prepare of owner must wait for that lock. Its next request waits instead, or it could lock a row that the other
+// transaction needs next, and deadlock. It examines the first locks only, so that its cost is bounded.
+func (t *Table) FindPrecedingLock(owner *Owner) *Conflict {
+	if !owner.hasStalled || owner.isGlobalTxn {
+		return nil
+	}
+	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {
+		if held.mode.isEscrow() && held.row.hasExclusiveHold(held) {
+			return &Conflict{queue: &held.row.queue, mode: Mode{Changed: held.mode.Changed}}
+		}
+	}
+	return nil
+}
+
 func (o *Owner) isPreemptible() bool {
 	return o.hasStalled && o.isGlobalTxn && !o.LockOptions.KeepsLocks
 }

@@ -76,6 +76,10 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		o.Cancel(protocol.Inapplicable)
 		return
 	}
+	if conflict := m.Leader.Locks.FindPrecedingLock(owner); conflict != nil {
+		o.Wait(owner, conflict, o)
+		return
+	}
 	if request.AddsUpdateLock {
 		conflict := m.Leader.Locks.Acquire(owner, request.Write.GetSpan(), lock.Mode{IsUpdate: true})
 		if conflict != nil {

@@ -201,6 +201,9 @@ func (r *Read) admitsPrecedence(key []byte) bool {
 // acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
 func (r *Read) acquireLocks(owner *lock.Owner, columns kvrow.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
 	request, locks := r.Request, &r.State.Leader.Locks
+	if conflict := locks.FindPrecedingLock(owner); conflict != nil && request.LockRows == kv.LockWait {
+		return conflict
+	}
 	used := request.UsedColumns
 	if used != 0 && len(request.Keys) == 1 && locks.CanLockBesideHolds(owner, request.Keys[0], used) {
 		r.response.LockedColumns = used

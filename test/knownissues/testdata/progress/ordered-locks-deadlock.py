@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Two local blocks lock two rows in the same order, and one gets 40P01. CONTROL=1 omits the cross-region reservation."""
+"""Two local blocks lock rows of two groups in the same order, and one gets 40P01. CONTROL=1 omits the cross-region reservation."""
 # Depends on timing.
 import time
 
@@ -11,12 +11,17 @@ STEP_SECONDS = 0.5
 ROUND_COUNT = 3
 
 
+def get_table_name(row_id: int) -> str:
+    """The first row of a round is odd. Tables with different read_replicas share no group."""
+    return "stock" if row_id % 2 else "unreplicated_stock"
+
+
 def format_reservation(row_id: int) -> str:
-    return f"UPDATE stock SET quantity = quantity - 1 WHERE id = {row_id} AND quantity >= 1"
+    return f"UPDATE {get_table_name(row_id)} SET quantity = quantity - 1 WHERE id = {row_id} AND quantity >= 1"
 
 
 def format_locking_read(row_id: int) -> str:
-    return f"SELECT quantity FROM stock WHERE id = {row_id} FOR UPDATE"
+    return f"SELECT quantity FROM {get_table_name(row_id)} WHERE id = {row_id} FOR UPDATE"
 
 
 def run_round(first_id: int, second_id: int) -> bool:
@@ -45,7 +50,8 @@ def run_round(first_id: int, second_id: int) -> bool:
 
 def detect_bug() -> bool:
     connect_node(1, "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
-                 f"INSERT INTO stock SELECT generate_series(1, {2 * ROUND_COUNT}), 1000")
+                 "CREATE TABLE unreplicated_stock (id int PRIMARY KEY, quantity int) WITH (read_replicas = 0)",
+                 f"INSERT INTO stock SELECT generate_series(1, {2 * ROUND_COUNT}), 1000", "INSERT INTO unreplicated_stock TABLE stock")
     return any(run_round(2 * index + 1, 2 * index + 2) for index in range(ROUND_COUNT))
 
 
