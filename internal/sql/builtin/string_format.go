@@ -27,6 +27,8 @@ func init() {
 		t, v := argumentTypes[0], arguments[0]
 		if t.Is(types.Bool) && !v.IsNull() {
 			t, v = types.Text, types.NewString(formatBool(v))
+		} else if t.IsNetwork() { // The cast to text always has the mask length.
+			t = types.CIDR
 		}
 		text, err := formatArgument(c, "L", t, v)
 		return types.NewString(text), err

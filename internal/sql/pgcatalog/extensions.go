@@ -27,6 +27,14 @@ func addExtensions(s *rowSet) {
 	}
 }
 
+// addExtensionMembers makes the type hstore a member of its extension, so that a dump does not define it.
+func (s *rowSet) addExtensionMembers() {
+	if extension := s.getDatabase().FindExtension("hstore"); extension != nil {
+		s.add("classid", getCatalogOID("pg_type"), "objid", types.HstoreOID, "deptype", "e",
+			"refclassid", getCatalogOID("pg_extension"), "refobjid", extension.OID)
+	}
+}
+
 func addAvailableExtensions(s *rowSet) {
 	for _, extension := range builtin.Extensions {
 		added := s.add("name", extension.Name, "default_version", extension.Version, "comment", extension.Comment)

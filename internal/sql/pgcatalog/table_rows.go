@@ -201,6 +201,7 @@ func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
 	s.addTypeDependencies()
 	s.addRoutineDependencies()
+	s.addExtensionMembers()
 	s.addTriggerDependencies()
 	environment := s.newViewEnvironment()
 	addDependency := func(catalog string, oid, referenced schema.OID, column kvrow.ColumnID, kind string) {

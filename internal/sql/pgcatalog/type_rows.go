@@ -61,8 +61,11 @@ func (s *rowSet) addType(t types.Type) row {
 }
 
 func addTypes(s *rowSet) {
+	hstoreNamespace := s.findExtensionNamespace("hstore")
 	for _, info := range types.ListInfos() {
-		if t, _ := types.FromOID(info.OID); !isHstore(t) || s.listsHstore() {
+		if t, _ := types.FromOID(info.OID); isHstore(t) && hstoreNamespace != nil {
+			s.addType(t).set("typnamespace", hstoreNamespace.OID) // asyncpg finds the type by schema and name.
+		} else if !isHstore(t) || s.listsHstore() {
 			s.addType(t)
 		}
 	}

@@ -6,6 +6,8 @@ CREATE EXTENSION hstore;
 --> CREATE EXTENSION
 SELECT typname, typarray::regtype, typcategory FROM pg_type WHERE typname = 'hstore';
 --> hstore | hstore[] | U
+SELECT nspname, extname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace JOIN pg_depend ON objid = t.oid AND deptype = 'e' JOIN pg_extension e ON e.oid = refobjid WHERE typname = 'hstore';
+--> public | hstore
 CREATE TABLE items (id int PRIMARY KEY, properties public.hstore NOT NULL DEFAULT '' UNIQUE, history hstore[]);
 --> CREATE TABLE
 INSERT INTO items SELECT n, hstore(ARRAY['size', (n % 100)::text, 'id' || n, NULL]) FROM generate_series(1, 1000) n;

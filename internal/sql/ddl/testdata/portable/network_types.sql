@@ -70,3 +70,5 @@ ALTER TABLE blocks ALTER address TYPE cidr;
 --> ALTER TABLE
 SELECT * FROM blocks;
 --> 10.0.0.0/8
+SELECT quote_literal('1.2.3.4'::inet), quote_nullable(NULL::inet), format('%L', '1.2.3.4'::inet);
+--> '1.2.3.4/32' | NULL | '1.2.3.4'
