@@ -40,6 +40,7 @@ Operations and faults are those of the first phase. Near regions are three, 10 t
 | 5953ddf4 | 6, near regions, a sixth of the pauses | 444,672 | 13 | Passed |
 | 6923c970 | 7, near regions, TLS, index builds and restores of 200,000 rows during the faults | 248,267 | 12 | Passed |
 | c7752441 | 8, near regions, `-race` | 65,478 | 5 | Passed, with no data race |
+| d9e3610b | 9, near regions, only kills, with those index builds and restores | 113,749 | 8 | Passed |
 
 Two kinds of statement took over 45 s. Dequeues from another region starved, which is a [known issue](../../docs/known-issues.md), so they now have a timeout.
 One `REFRESH` waited just after all nodes were killed, probably for the table lock of a dead session.
