@@ -15,7 +15,7 @@ Making a block's first lock on a hot row wait also removes this deadlock, but [t
 
 **Partial fix.** B's commit must wait for L anyway. So its next request in the group of X, the stalled one included, now waits for L before it locks anything, and L gets Y first.
 `TestMixedCarts -mix-duration 15s`, one run each, had the same figures at 400 checkouts a second. At 900, 7.7% instead of 7.4% of the ordinary local checkouts took over 25 ms.
-`TestLockPrecedesALocalHoldAfterItsStall` no longer expects B's statement to return while L is open.
+`TestLockPrecedesALocalHoldAfterItsStall` no longer expects B's statement to return while L is open. `TestCommitOfAStalledHoldWaitsForAPrecedingLock` does, for a stall in another group, and so still covers the wait of the commit.
 
 **What remains.** The leader of another group does not know of L. B would have to ask X's leader after its stall, and withdraw its lock on Y to wait.
 

@@ -129,6 +129,33 @@ func TestLockPrecedesALocalHoldAfterItsStall(t *testing.T) {
 	}
 }
 
+// The buyer stalls in another group, so its statement returns and only its commit can wait for the locker.
+func TestCommitOfAStalledHoldWaitsForAPrecedingLock(t *testing.T) {
+	for statement, expectedBalance := range map[string]string{formatAccountLock(1): "105", doubleBalance: "209"} {
+		runLockTest(t, func(c *lockTest) {
+			c.expectCode(c.observer, "", "CREATE TABLE stock (id int PRIMARY KEY, quantity int) WITH (read_replicas = 0)", "INSERT INTO stock VALUES (1, 0)")
+			remote := c.openSession(7, "BEGIN", "UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
+			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
+			stalled := c.startStatements(buyer, "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE")
+			time.Sleep(500 * time.Millisecond)
+			for range 4 {
+				c.expectCode(locker, "", formatDeposit(1))
+			}
+			c.expectCode(locker, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'", formatAccountLock(1))
+			c.expectCode(remote, "", "COMMIT")
+			c.expectResult(stalled, "")
+			buyerCommit := c.startStatements(buyer, "COMMIT")
+			time.Sleep(200 * time.Millisecond)
+			if len(buyerCommit) != 0 {
+				c.t.Errorf("the buyer's commit returned before the locker's, which continues with %q", statement)
+			}
+			c.expectCode(locker, "", statement, "COMMIT")
+			c.expectResult(buyerCommit, "")
+			servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = "+expectedBalance+" FROM accounts WHERE id = 1")
+		})
+	}
+}
+
 // Both blocks use row 1 before row 2. The locker passes the buyer on row 1, so it must also get row 2 first.
 func TestLockThatPrecedesAStalledHoldDoesNotDeadlock(t *testing.T) {
 	for remoteStatement, buyerStatement := range map[string]string{
