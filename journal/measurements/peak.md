@@ -75,3 +75,62 @@ CPU time in the last run. [A cut has the same cost](separate-machines.md#a-cut-c
 
 The drivers had two defects of their own: each shard of a region offered that region's whole sale, and ran its own repricing. Both were fixed before these runs.
 Each shard also read the sale's product pages at the whole rate, which the first of the three sales still had.
+
+## The final cluster
+
+Since 45 of these machines refused work at 20,000 a second, this one had 60: 18, 12, 15, 6 and 9 by region, so 417 checkouts a second for each. Two more ran MinIO and the drivers
+that had to outlive a node. Nodes had `--cache-size 2GiB` and `GOMAXPROCS=5`. a265e4049 loaded the shop in 6 min 15 s, and spread it in 3 minutes. All nodes then restarted with
+8faafaef1, whose server differs from the frozen 0.4.0 (91a8f98ea) only in its version string. [docs/performance.md](../../docs/performance.md#the-peak) has the main figures.
+
+```sh
+regionsql workload init shop --cluster cluster.json --products 4000000 --orders 75000000
+# Each run also has --cluster, --json, --region, --shard-count, --shard-index and --start-at.
+regionsql workload run shop --rate 2500 --duration 60s --warmup 15s
+regionsql workload run shop --rate 25000 --duration 600s --warmup 30s
+regionsql workload run shop --rate 25000 --duration 125s --warmup 10s    # faults and a backup
+regionsql workload run reprice --rate 12500 --duration 40s --warmup 5s
+regionsql workload run flash-sale --full-checkouts --units 0 --attempt-rate 50000 --rate 2500 --duration 48s --warmup 3s
+regionsql workload run shop --rate 10000 --duration 30s --warmup 3s      # sa-east is destroyed
+regionsql region recover sa-east --accept-data-loss --url URL
+regionsql workload check shop --cluster cluster.json --log-dir all-logs --kept-through sa-east=TIME
+```
+
+The history is about 22 GB as `COPY` text, ten times a node's cache, but only 6.7 GB as one stored copy, and the kernel cached the files. So **these runs do not show reads from a disk**.
+
+### The peak was missed
+
+| | The peak | A tenth | The last attempt |
+| --- | --- | --- | --- |
+| Committed and sold out a second | 23,439 and 218 | 2,495 and 26 | 24,245 and 236 |
+| Failed operations | 3.2% of 192 million | 0.05% | 2.0% |
+| Server cores | 128, or 5.4 ms per checkout | 45 | 105 |
+| Drivers; tunnels and the rest; stolen | 37; 45; 76 | 15; 46; 95 | 32; 21; 12 |
+| Largest process | 6.7 GiB | 4.6 GiB | 8.0 GiB |
+
+The last attempt had 45 nodes on quieter hosts, a 6 GiB cache, and no TLS, export or long history. So the columns do not compare the two builds.
+
+- Of the 6.2 million failures, 3.1 million were refusals, 2.3 million found no connection in their driver, and 0.8 million were checkouts whose cart had failed. Every driver had some.
+- The four drivers with the most failures had 30% of them, and each of their machines lost 2.9 to 4.1 vCPUs on average. A driver stays on its node, where a load balancer would move clients.
+- The best minute failed 249,000 operations, and the worst 1.4 million. In that one a leader of us-east lost 3 to 5 vCPUs while it was copying a range to another group. Its region's
+  checkouts took up to 23 s. It handed its leadership over once, which restarted the move, and got it back 20 s later.
+- System calls took 19% of the CPU time, applying 7%, flushes 5%, spinning on latches 3%, compactions 3%, and reads that missed the cache 2.5%.
+- Round trips to us-east had medians of 83, 93, 123 and 164 ms, and p99s of 115, 127, 152 and 203.
+
+### Faults and a backup
+
+The six machines of one zone of us-east ran no driver, so the region's other 12 nodes and one remote driver carried its load. **That overloaded it before any fault**, which hides how long each fault lasted for clients.
+
+| From second | Event | Failed in us-east | Elsewhere |
+| --- | --- | --- | --- |
+| 0 | | 12% | 1.9% |
+| 15 | A node that led two groups is killed, and restarts 12 s later. Both had a leader 0.5 to 1.4 s after the kill | 24% | 1.7% |
+| 45 | The zone's six machines lose power, over 8 s. Local checkouts fell from 5,800 to 4,100 a second, and were back after 8 s | 23% | 1.6% |
+| 69 | They restart, serve 2 to 4 s later, and take their leaderships back with empty caches | 46% | 2.7% |
+| 80 | The backup starts. It outlasts the load by 43 s | 57% | 1.6% |
+
+We did not establish why us-east got worse after the restart. The next run, at half of the peak, failed 0.03%.
+
+### The sale
+
+Confirmed a second, in periods of 4 s: 44,531, 41,232, 37,597, 33,429, 21,205, 14,452, 15,033, 8,229 and 4,126. Of 1,787,103 attempts, 907,754 failed.
+So did 91% of the sale's product pages, and 13% of ordinary local checkouts. The cluster no longer stops, but nothing sheds the excess. Spreading the five rows over several groups was not tried.
