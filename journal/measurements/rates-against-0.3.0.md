@@ -7,7 +7,25 @@ Three searches of each commit alternated on an otherwise idle 32-vCPU AMD EPYC v
 DRIVER=NEW_BINARY timeout SECONDS test/benchmark/sustained-rate.sh SERVER_BINARY SETUP FIRST_RATE
 ```
 
-## Five regions on 15 cores
+## Five regions on 15 cores, at the release
+
+The first rates were 2,800 for 0.3.0 and 4,200 for 91a8f98e, with `WARMUP_SECONDS=15`, `--warmup 4s` and a timeout of 300 s. The rows are in the order of the runs.
+
+| Commit | Held for 60 s | CPU per checkout, ms | Lowest miss of a long trial | CPU time that the host withheld, s |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | At least 2,286 | 4.83 | 2,617: bounded-stale stock, 1.3% | 18 |
+| 91a8f98e | 4,799 | 2.77 | 5,135: bounded-stale stock, 2.1% | 3 |
+| 0.3.0 | 3,186 | 3.77 | 3,409: cart views, 1.8% | 2 |
+| 91a8f98e | At least 3,909 | 3.05 | 4,475: bounded-stale stock, 2.3% | 4 |
+| 0.3.0 | 2,983 | 3.98 | 3,192: local checkouts, 14.5% | 2 |
+| 91a8f98e | 4,475 | 2.94 | 4,788: bounded-stale stock, 1.7% | 2 |
+
+**The goal of 2 times is missed:** the medians give 1.50. The timeout ended two searches in their last trial, before `check shop`. Their misses bound them below the medians.
+
+- No trial ended after 1 s. The earlier line that blamed eu-west printed the last of several equally slow rows, so those trials probably began with a stall of every region. Its cause is not known.
+- The warm-up starts a new cluster at the full first rate. In all three runs of 91a8f98e, 5,188 to 25,932 of its operations failed with `53000`, and in one of 0.3.0, 16,510.
+
+## Five regions on 15 cores, earlier
 
 The first rates were 2,700 for 0.3.0 and 4,200 for b3d7880f, and the timeout was 340 s. The rows are in the order of the runs.
 
@@ -45,6 +63,24 @@ The first rates were 500 for 0.3.0 and 1,200 for 007c334f, and the timeout was 2
 
 At the sustained rate both commits have a checkout p50 of about 14 ms and a p99 of 24.6 to 24.8 ms. The servers of 007c334f then use about 70% of their cores.
 Its share of slow checkouts rises slowly: two of three trials of 5 s at 1,778 a second had about 2%, and the third 1.2%.
+
+At a fixed 1,750 a second on 100,000 products, three alternating runs of 20 s gave 4.34, 4.41 and 4.39 ms of CPU at 03a55d14, and 4.28, 4.33 and 4.30 at bb882d5c.
+The checkouts' p99 was 48, 44 and 38 ms, against 42, 35 and 31. So neither holds 4 times the rate of 0.3.0.
+
+## PostgreSQL's set-up
+
+Earlier comparisons ran PostgreSQL 18.6 without huge pages, which handicaps it. Trials of 12 s with uniform products on 6 cores sampled `pg_stat_activity` every 50 ms.
+The table has the worst operation's share of slow runs, in two clusters each.
+
+| Rate and write connections | Without huge pages | With `vm.nr_hugepages=6600` |
+| --- | --- | --- |
+| 1,700 and 96 | 3.7%, 60% | 0.5%, 0.2% |
+| 1,700 and 24 | 14%, 87% | 5.7%, 0.2% |
+| 2,200 and 96 | 96%, 100% | 56%, 25% |
+| CPU per checkout at 1,700 and 96, ms | 3.05, 3.23 | 2.91, 2.87 |
+
+No WAL segment was created in any trial, and the settings allow no checkpoint in one. Backends waited mostly in `SyncRep` and `WALWrite`, and without huge pages also in `BufferContent`.
+At 2,200 a second it uses over 90% of its cores. With Zipf products at 1,700 a second and 96 connections, most waits are for row locks.
 
 ## Not measured
 
