@@ -82,6 +82,9 @@ The table has the worst operation's share of slow runs, in two clusters each.
 No WAL segment was created in any trial, and the settings allow no checkpoint in one. Backends waited mostly in `SyncRep` and `WALWrite`, and without huge pages also in `BufferContent`.
 At 2,200 a second it uses over 90% of its cores. With Zipf products at 1,700 a second and 96 connections, most waits are for row locks.
 
+One search each at 91a8f98e, with uniform products: PostgreSQL with huge pages and 96 write connections held 1,938 and missed at 2,074. regionsql held 3,000 and missed at 3,210.
+**The goal of 2 times is missed:** that is 1.55. The earlier ratios, 1.4 to 2.1 and an estimated 2.0 to 2.6 with Zipf products, had no huge pages and are withdrawn.
+
 ## Not measured
 
-Five regions with uniform products, and five regions with zones.
+Five regions with uniform products or with zones, 10 minutes on the full catalog, and PostgreSQL's rate with Zipf products.

@@ -19,10 +19,11 @@ In the third it withheld 4 s from the failovers, 104 s from the slow leaders and
 
 ## Runs that do not count
 
-- `kill-three-nodes` of 8 s reported 686 and 646 ms, less than a failover of the global leader takes. The scenario selects its nodes by three queries after the time of the fault, so they probably died after the mix. The scenario does not detect that.
+- `kill-three-nodes` of 8 s reported 686 and 646 ms, less than a failover of the global leader takes. The scenario selects its nodes by three queries after the time of the fault, so they probably died after the mix. The scenario does not detect that. Two runs of 16 s on one cluster at 91a8f98e replace them.
 - `slow-leader-store` met its objective in 12 s, but a stalled store has an effect only from its next flush.
 - The benchmark's timeout ended the second and third run of `many-ranges`.
 - The output of the first `flash-sale`, and the rate of the first `flash-sale-deep`, were truncated.
+- The sale by full checkouts at 18,000 a second exceeded the driver's limit of open files, and the timeout ended the script before `check shop`. The runs at 10,000 and 14,000 passed their own checks.
 
 ## Misses
 
