@@ -134,3 +134,14 @@ We did not establish why us-east got worse after the restart. The next run, at h
 
 Confirmed a second, in periods of 4 s: 44,531, 41,232, 37,597, 33,429, 21,205, 14,452, 15,033, 8,229 and 4,126. Of 1,787,103 attempts, 907,754 failed.
 So did 91% of the sale's product pages, and 13% of ordinary local checkouts. The cluster no longer stops, but nothing sheds the excess. Spreading the five rows over several groups was not tried.
+
+### The loss of a region
+
+All six machines of sa-east lost power at once under load. Their data directories were deleted, and empty nodes started at the same addresses. The region's driver ran elsewhere.
+For the rest of that run, the other regions failed 26% of their cross-region checkouts, of which a quarter need sa-east, and 0.6% of their local ones. The servers went from 79 to 108 cores.
+
+`region recover` took 6 min 38 s, without load, for about 9 million orders. On the first cluster it copied about 1.5 MB a second for each group, which a larger region would wait hours for.
+
+`check shop` then passed on 94,670,706 orders and 20 million stock rows. Of 19,658,082 acknowledged orders, **the recovery discarded 71**: local orders of sa-east that were acknowledged
+after the time that it printed, as `commit_durability = 'zone'` allows. No driver saw a wrong answer in any run. Two machines were lost without a plan between the start of the recovery and the end of the check.
+The check's build had 150 sessions instead of 20. The backup was not restored.
