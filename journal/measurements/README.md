@@ -39,3 +39,4 @@
 | [Restores of an archive under the shop's load](archive-restores.md) | 40 restored moments, a region from a backup, and the search for credentials |
 | [Unmodified applications, MERGE and materialized views](applications.md) | Two shops on five regions; three further applications; statement times against PostgreSQL |
 | [Scenarios at half of the sustained rate](scenarios-at-half-rate.md) | Durations, invalid runs and likely causes of the misses |
+| [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
