@@ -423,3 +423,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A witness at twice its quota dropped entries that it had reported](witness-quota-drops-reported-entries.md) | A full log refuses entries |
 | [The zero-loss certificate ignored a gateway's older topology](certificate-ignores-earlier-witnesses.md) | T must follow the last change of the witnesses and of k |
 | [A migration failed because of one in another database](migration-fails-beside-other-database.md) | A function belongs to its database; a retry locks the schema version exclusively |
+| [A test wrote the topology of a running router](router-test-writes-topology.md) | A data race that failed half of the runs with `-race` |

@@ -16,7 +16,6 @@ import (
 // startWithSlowReplica returns a router whose own replica of testGroup takes 50 ms for a read.
 func startWithSlowReplica(t *testing.T, network *memnet.Network) *Router {
 	router := startRouter(t, network, func(clusterid.NodeID) protocol.Status { return protocol.OK })
-	router.GetTopology().Regions = []string{"us-east", "us-west", "eu-west"}
 	router.ServeLocally = func(_ protocol.Request, responder protocol.Responder) {
 		time.AfterFunc(50*time.Millisecond, func() { responder.Respond(&protocol.Response{Status: protocol.OK}) })
 	}
@@ -64,7 +63,6 @@ func TestLateScanPagesCountOnlyIfTheFallbackFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				router := startRouter(t, memnet.New(1), func(clusterid.NodeID) protocol.Status { return homeStatus })
-				router.GetTopology().Regions = []string{"us-east", "us-west", "eu-west"}
 				router.ServeLocally = func(protocol.Request, protocol.Responder) {}
 				session, startedAt := router.NewSession(noTransaction{}), time.Now()
 				session.BeginStatement(kv.StatementOptions{UnavailableTimeout: timeout}, &kv.Stats{ReplicaHomes: 1 << 2})

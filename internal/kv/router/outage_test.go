@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/topology"
 	"regionsql/internal/transport/memnet"
 	"regionsql/internal/transport/transporttest"
 )
@@ -26,9 +25,7 @@ func TestCallToACutOffRegionWaitsWithoutPolling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New(1)
 		router := startRouter(t, network, func(clusterid.NodeID) protocol.Status { return protocol.OK })
-		view := router.GetTopology()
-		*view = topology.Topology{Groups: view.Groups, Regions: []string{"us-east", "us-west", "eu-west"}}
-		for _, voter := range view.Groups[testGroup].Voters {
+		for _, voter := range router.GetTopology().Groups[testGroup].Voters {
 			network.SetBlocked(transporttest.GetHostName(1), transporttest.GetHostName(voter), true)
 		}
 		for !router.areVotersUnreachable(testGroup) {

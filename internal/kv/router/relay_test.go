@@ -30,7 +30,10 @@ func startRouter(t *testing.T, network *memnet.Network, getStatus func(clusterid
 		})
 	}
 	config.Clock = hlc.NewClock(0)
-	directory := &topology.Topology{Groups: map[clusterid.GroupID]*topology.Group{testGroup: {Voters: voters}}}
+	directory := &topology.Topology{
+		Regions: []string{"us-east", "us-west", "eu-west"},
+		Groups:  map[clusterid.GroupID]*topology.Group{testGroup: {Voters: voters}},
+	}
 	router := New(Config{
 		Node: 1, Region: 1, Clock: config.Clock,
 		Transport:     transporttest.StartWithConfig(t, network, 1, config),
