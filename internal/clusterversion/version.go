@@ -17,8 +17,11 @@ type Version uint8
 // First is the version of release 0.4.0. The data of earlier releases gets it when a node opens that data.
 const First Version = 5
 
+// Version6 is the version of release 0.5.0.
+const Version6 Version = 6
+
 // Supported is the range of this binary. Its Oldest is at most the Latest of the previous release.
-var Supported = Range{Oldest: First, Latest: First}
+var Supported = Range{Oldest: First, Latest: Version6}
 
 // Range is an inclusive range of versions.
 type Range struct{ Oldest, Latest Version }
