@@ -424,3 +424,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The zero-loss certificate ignored a gateway's older topology](certificate-ignores-earlier-witnesses.md) | T must follow the last change of the witnesses and of k |
 | [A migration failed because of one in another database](migration-fails-beside-other-database.md) | A function belongs to its database; a retry locks the schema version exclusively |
 | [A test wrote the topology of a running router](router-test-writes-topology.md) | A data race that failed half of the runs with `-race` |
+| [A bounded-stale scan of deleted rows stopped two voters](stale-scan-skips-later-deletions.md) | A fetch keeps the limit on the deletions that it skips |

@@ -14,5 +14,7 @@ var emptySpanMutations = []mutation{
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if f.emptySince > timestamp {", "if false {"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/read.go", "probe.LastChange = max(probe.LastChange, fetched.emptySince)", ""},
 	{"kv/regional", "TestStaleScanSkipsNoRowThatWasDeletedAfterItsTimestamp", "kv/replica/read.go",
-		"r.fetched.MaybeStopSkipping(timestamp)", ""},
+		"r.fetched.SetSkipLimit(timestamp)", ""},
+	{"kv/regional", "TestStaleScanSkipsNoLaterDeletionAfterItsOwnTryOutdatedTheFetch", "kv/mvcc/empty_span.go",
+		"f.skipLimit = timestamp", "f.skipLimit = max(f.skipLimit, timestamp)"},
 }

@@ -120,16 +120,18 @@ func (f *Fetched) skipEmptySpan(spans *emptySpanSet, cursor protocol.Cursor, tim
 		return cursor
 	}
 	cursor.Limit = max(cursor.Limit, minRowsAfterEmptySpan)
-	if f.SkipsEmptySpans && found.since <= timestamp {
+	if found.since <= min(timestamp, f.skipLimit) {
 		cursor.Span.Start, f.emptySince = found.End, max(f.emptySince, found.since)
 	}
 	return cursor
 }
 
-// MaybeStopSkipping makes f outdated if it has skipped rows that may exist at timestamp. Its next Fetch then skips none.
-func (f *Fetched) MaybeStopSkipping(timestamp hlc.Timestamp) {
+// SetSkipLimit lets f skip only the rows that were deleted by timestamp, which is at most that of the next Scan. It makes f
+// outdated if f has skipped others. Without a call, f skips nothing.
+func (f *Fetched) SetSkipLimit(timestamp hlc.Timestamp) {
+	f.skipLimit = timestamp
 	if f.emptySince > timestamp {
-		f.epoch, f.SkipsEmptySpans = 0, false
+		f.epoch = 0
 	}
 }
 

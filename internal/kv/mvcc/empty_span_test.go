@@ -103,13 +103,13 @@ func (q *queueModel) checkRandomPage(t *testing.T) {
 	first := q.random.IntN(queueKeyCount) / 25 * 25
 	span := kvkey.Span{Start: newKey(first), End: newKey(first + 1 + q.random.IntN(queueKeyCount-first))}
 	cursors := []protocol.Cursor{{Span: span, Limit: 1 + q.random.IntN(40), Reverse: q.random.IntN(8) == 0}}
-	fetched := Fetched{SkipsEmptySpans: true}
+	fetched := Fetched{skipLimit: hlc.MaxTimestamp}
 	testutil.RequireNoError(t, q.table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp))
 	if q.random.IntN(3) == 0 {
 		q.applyRandomChange(t)
 	}
 	probe := Probe{Columns: kvrow.AllColumns, Timestamp: max(q.flushed, q.now-hlc.Timestamp(q.random.IntN(3))*4*bucketWidth)}
-	if fetched.MaybeStopSkipping(probe.Timestamp); !q.table.IsCurrent(&fetched) {
+	if fetched.SetSkipLimit(probe.Timestamp); !q.table.IsCurrent(&fetched) {
 		testutil.RequireNoError(t, q.table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp))
 	}
 	if fetched.emptySince != 0 {
@@ -180,7 +180,7 @@ func TestDequeueReadsFewPagesHoweverManyRowsAreDeleted(t *testing.T) {
 		cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(write.Key[:kvkey.IndexPrefixLength]), Limit: 1}}
 		var page protocol.Page
 		for ; len(page.Pairs) == 0; pageCount++ {
-			fetched := Fetched{SkipsEmptySpans: true}
+			fetched := Fetched{skipLimit: hlc.MaxTimestamp}
 			testutil.RequireNoError(t, table.Fetch(&fetched, nil, cursors, now))
 			page = table.Scan(&cursors[0], &fetched, 0, &Probe{Columns: kvrow.AllColumns, Timestamp: now})
 			_, cursors[0].Span = cursors[0].Split(page.Boundary)

@@ -51,9 +51,9 @@ type Fetched struct {
 	Memory protocol.ReadMemory
 	// MaxRowBytes, unless zero, bounds the sum of the rows that are fetched by key. It exceeds any single row.
 	MaxRowBytes int
-	// SkipsEmptySpans promises a call of MaybeStopSkipping before each Scan below the timestamp of the Fetch.
-	SkipsEmptySpans bool
 
+	// skipLimit is the argument of the last SetSkipLimit. It outlasts Reset, so it bounds emptySince after every Fetch.
+	skipLimit hlc.Timestamp
 	// emptySince is the highest since of the skipped spans, or zero. emptySpanEpoch precedes their lookup.
 	emptySince     hlc.Timestamp
 	emptySpanEpoch uint64

@@ -66,7 +66,7 @@ func checkReads(t *testing.T, table *Table, expected model, timestamp hlc.Timest
 	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(testPrefix), Reverse: random.IntN(2) == 0, Limit: 1 + random.IntN(5)}}
 	var lastKey []byte
 	for cursor := &cursors[0]; cursor.Span.Start != nil; {
-		fetched := Fetched{SkipsEmptySpans: true}
+		fetched := Fetched{skipLimit: hlc.MaxTimestamp}
 		err := table.Fetch(&fetched, nil, cursors, timestamp)
 		if err != nil {
 			t.Fatal(err)
