@@ -425,3 +425,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A migration failed because of one in another database](migration-fails-beside-other-database.md) | A function belongs to its database; a retry locks the schema version exclusively |
 | [A test wrote the topology of a running router](router-test-writes-topology.md) | A data race that failed half of the runs with `-race` |
 | [A bounded-stale scan of deleted rows stopped two voters](stale-scan-skips-later-deletions.md) | A fetch keeps the limit on the deletions that it skips |
+| [A range move hid a change from a filtered scan](move-hides-change-from-scan.md) | Write skew: the target lacked the version that the scan had matched |

@@ -50,7 +50,8 @@ func (m *versionMatcher) mayMatch(rows kv.RowRange) bool {
 }
 
 // findMatchingChange returns the timestamp of the oldest change of columns above after, before or after which the row
-// may match under pending. It returns hlc.MaxTimestamp if there is none.
+// may match under pending. It returns hlc.MaxTimestamp if there is none. A version from a move stands for any number of
+// changes at the source, whose values are unknown here, so it always matches.
 func (m *versionMatcher) findMatchingChange(row *history, columns kvrow.ColumnSet, after hlc.Timestamp,
 	pending kv.RowRange) hlc.Timestamp {
 	findIn := func(versions versionList, rows kv.RowRange) hlc.Timestamp {
@@ -58,7 +59,7 @@ func (m *versionMatcher) findMatchingChange(row *history, columns kvrow.ColumnSe
 			if v.changed&columns == 0 {
 				continue
 			}
-			if m.mayMatch(rows.WithRow(m.getVersion(v.timestamp-1))) || m.mayMatch(rows.WithRow(m.getVersion(v.timestamp))) {
+			if v.isMoved || m.mayMatch(rows.WithRow(m.getVersion(v.timestamp-1))) || m.mayMatch(rows.WithRow(m.getVersion(v.timestamp))) {
 				return v.timestamp
 			}
 		}

@@ -18,7 +18,7 @@ type OwnedSpan struct {
 	Span  kvkey.Span
 	Since hlc.Timestamp
 	// ChangesSince is at most Since. Each change that the previous owner committed above it has a
-	// version here, with the same columns and a timestamp between its own and Since.
+	// version here, with the same columns and a timestamp between its own and Since, but possibly a later value.
 	ChangesSince hlc.Timestamp
 	// CompleteSince, unless zero, is below Since and above every change of the previous owner. The group has had all
 	// rows from then on. It is not stored.
