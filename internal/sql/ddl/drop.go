@@ -224,7 +224,10 @@ func (m *Manager) ListTriggeredTables(request *Request) (tables []*schema.Table,
 
 func (s *statement) listTruncatedTables(truncate *pg_query.TruncateStmt) (targets []*schema.Table) {
 	for _, name := range truncate.Relations {
-		if target := s.resolveRelation(name.GetRangeVar(), schema.TableKind); !slices.Contains(targets, target) {
+		target := s.resolveRelation(name.GetRangeVar(), schema.TableKind)
+		if target.PartitionKey != nil && !name.GetRangeVar().Inh {
+			fail(pgerrcode.WrongObjectType, "cannot truncate only a partitioned table")
+		} else if !slices.Contains(targets, target) {
 			targets = append(targets, target)
 		}
 	}

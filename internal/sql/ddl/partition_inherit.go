@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
 )
@@ -53,12 +55,29 @@ func (s *statement) checkStillInherits(original, edited *schema.Table) {
 
 // hasOnlyKeyword reports whether the statement names its table with ONLY.
 func (s *statement) hasOnlyKeyword() bool {
-	for _, name := range []*pg_query.RangeVar{s.Statement.GetAlterTableStmt().GetRelation(), s.Statement.GetIndexStmt().GetRelation()} {
-		if name != nil && !name.Inh {
-			return true
+	name := cmp.Or(s.Statement.GetAlterTableStmt().GetRelation(), s.Statement.GetIndexStmt().GetRelation(),
+		s.Statement.GetRenameStmt().GetRelation())
+	return name != nil && !name.Inh
+}
+
+// checkOnlyKeyword rejects a statement with ONLY that needs to change the columns, checks or foreign keys of a partition.
+// As in PostgreSQL, dropping an index or a foreign key always drops its copies.
+func (b *tableBuilder) checkOnlyKeyword(parent, original *schema.Table) {
+	if !b.hasOnlyKeyword() {
+		return
+	} else if len(b.table.ForeignKeys) > len(original.ForeignKeys) {
+		fail(pgerrcode.WrongObjectType, `cannot use ONLY for foreign key on partitioned table "%s"`, parent.Name)
+	}
+	extractDefinition := func(t *schema.Table) *schema.Table {
+		return &schema.Table{
+			Columns: slices.DeleteFunc(append([]schema.Column{}, t.Columns...), func(c schema.Column) bool { return c.Hidden }),
+			Checks:  slices.DeleteFunc(append([]schema.Check{}, t.Checks...), func(c schema.Check) bool { return c.IsPartitionBound }),
 		}
 	}
-	return false
+	if len(b.change.Conversions) > 0 || !schema.Equal(extractDefinition(b.table), extractDefinition(original)) {
+		pgerror.Raise(&pgerror.Error{Code: pgerrcode.InvalidTableDefinition, Hint: "Do not specify the ONLY keyword.",
+			Message: fmt.Sprintf(`this change of "%s" must be applied to its partition "%s" too`, parent.Name, original.Name)})
+	}
 }
 
 func (s *statement) updatePartitions(parent *schema.Table, depth int) {
@@ -91,6 +110,7 @@ func (s *statement) updatePartitions(parent *schema.Table, depth int) {
 			b.inheritColumns(parent, old)
 			b.inheritObjects(parent, old)
 			b.inheritLocality(parent, old)
+			b.checkOnlyKeyword(parent, partition)
 		}
 		if !schema.Equal(b.table, b.original) || len(b.change.Conversions) > 0 {
 			b.finish()
@@ -158,7 +178,7 @@ func listLocalityOptions(t *schema.Table) (options []*pg_query.Node) {
 // inheritLocality changes the locality of a partition that has had that of its parent.
 func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 	listParameters := func(t *schema.Table) []schema.Parameter { return readParameters(listLocalityOptions(t)) }
-	if previous := listParameters(old); !slices.Equal(listParameters(parent), previous) && slices.Equal(listParameters(b.table), previous) {
+	if previous := listParameters(old); !b.hasOnlyKeyword() && !slices.Equal(listParameters(parent), previous) && slices.Equal(listParameters(b.table), previous) {
 		b.setParameters(listLocalityOptions(parent), listLocalityOptions(old))
 	}
 }

@@ -33,9 +33,9 @@ type setList struct {
 
 // compileAssignments compiles a SET list for the row at firstSlot, and the referential actions that it may cause.
 // It returns the assignments in PostgreSQL's order of evaluation: correlated subqueries for several columns, then
-// the order of the table's columns.
+// the order of the table's columns. named is the table in the statement, whose defaults apply: that of w, or an ancestor.
 func (w *writer) compileAssignments(
-	scope *plan.Scope, firstSlot int, targets []*pg_query.Node,
+	scope *plan.Scope, named *schema.Table, firstSlot int, targets []*pg_query.Node,
 ) (assignments []assignment, err error) {
 	list := setList{scope: scope, table: w.table}
 	var ordinals []int
@@ -55,7 +55,7 @@ func (w *writer) compileAssignments(
 			list.continueFrom(&assignments[index])
 		}
 		lastIndexes[ordinal] = len(assignments)
-		value, err := list.compileValue(target, &w.table.Columns[ordinal])
+		value, err := list.compileValue(target, &named.Columns[named.FindColumn(target.Name)])
 		if err != nil {
 			return nil, err
 		}

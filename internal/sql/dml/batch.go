@@ -56,8 +56,10 @@ type batch struct {
 	writes      []pendingWrite
 	writeBuffer []byte
 
-	// rowCount counts the calls of write. failedRow is its value for the row with a duplicate key.
+	// rowCount counts the calls of write. failedRow is the number of the row with a duplicate key.
 	rowCount, flushedRowCount, failedRow int64
+	// rowNumberOffset counts the earlier rows of the input that went to other partitions.
+	rowNumberOffset int64
 	// flushCount changes whenever the batch forgets its unique keys.
 	flushCount int
 	// writtenRows holds primary keys if tracksRows is set.
@@ -94,7 +96,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.writer, b.state = w, s
 	}
 	if execution := s.GetExecution(); b.execution != execution {
-		b.execution, b.rowCount, b.comparesVersions = execution, 0, false
+		b.execution, b.rowCount, b.failedRow, b.rowNumberOffset, b.comparesVersions = execution, 0, 0, 0, false
 		b.reset()
 		b.writtenRows.reset()
 		b.events, b.hasExplicitSerialKey = w.group.getQueue(s), false
@@ -298,7 +300,7 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (er
 	visitKeyInHomes(index.Index, b.newKey, homes, func(key []byte) bool {
 		entry := b.getEntry(key)
 		if !entry.isKnown {
-			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount}, true
+			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount + b.rowNumberOffset}, true
 			b.commonParent.addChild(index, row, kvkey.GetPartition(key).Home)
 		}
 		if entry.isPresent {
@@ -343,8 +345,12 @@ func (b *batch) forgetEntriesAfter(count int) {
 	b.uniqueEntries, b.lockedCount = b.uniqueEntries[:count], count
 }
 
+func (b *batch) isFull() bool {
+	return b.rowCount-b.flushedRowCount >= maxBatchRows || len(b.writeBuffer) >= maxBatchBytes
+}
+
 func (b *batch) flushIfFull() error {
-	if b.rowCount-b.flushedRowCount < maxBatchRows && len(b.writeBuffer) < maxBatchBytes {
+	if !b.isFull() {
 		return nil
 	}
 	return b.flush()

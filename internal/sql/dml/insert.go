@@ -65,7 +65,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 	}
 	n.firstSlot = scope.AddRow(w.table, alias)
 	if statement.OnConflictClause != nil {
-		if n.conflict, err = n.compileConflict(scope, alias, statement.OnConflictClause); err != nil {
+		if n.conflict, err = n.compileConflict(scope, w.table, alias, statement.OnConflictClause); err != nil {
 			return nil, err
 		}
 	}

@@ -76,11 +76,11 @@ func (l *Loader) Add(values []types.Value) error {
 	case err != nil:
 	case n.router != nil:
 		copy(n.getSlots(run.state, n.router.rowSlot), run.newRow)
-		run.rowCount++
 		err = n.router.insertRow(run.state, func(types.Value) error {
 			run.writtenCount++
 			return nil
 		})
+		run.rowCount++
 	case !n.searchesParentsInBatches():
 		err = run.write(rowChange{newRow: run.newRow, origins: origins, triggers: n.triggers})
 		if run.isRowSkipped { // Each row of the input has a number.
@@ -93,8 +93,18 @@ func (l *Loader) Add(values []types.Value) error {
 	}
 	if err != nil {
 		return l.recordFailure(err)
+	} else if run.isFull() {
+		return l.endBatches(nil)
 	}
-	return run.flushIfFull()
+	return nil
+}
+
+// endBatches is batch.endMutation for the table and its partitions.
+func (l *Loader) endBatches(err error) error {
+	if router := l.insertion.router; router != nil {
+		err = router.endMutation(l.run.state, err)
+	}
+	return l.run.endMutation(err)
 }
 
 // writeProposedRows writes the rows that wait for the regions of their parents.
@@ -114,7 +124,7 @@ func (l *Loader) writeProposedRows() error {
 
 // recordFailure returns err, which concerns the current row, or else the error of an earlier row.
 func (l *Loader) recordFailure(err error) error {
-	err = l.run.endMutation(err)
+	err = l.endBatches(err)
 	l.run.failedRow = cmp.Or(l.run.failedRow, l.rowNumber)
 	return err
 }
@@ -124,13 +134,8 @@ func (l *Loader) Finish() (rowCount int64, err error) {
 	if err := l.writeProposedRows(); err != nil {
 		return 0, l.recordFailure(err)
 	}
-	if err := l.run.flush(); err != nil {
+	if err := l.endBatches(nil); err != nil {
 		return 0, err
-	}
-	if l.insertion.router != nil {
-		if err := l.insertion.router.endMutation(l.run.state, nil); err != nil {
-			return 0, err
-		}
 	}
 	if l.insertion.triggers != nil {
 		if err := l.run.events.endStatement(l.insertion.triggers); err != nil {

@@ -52,6 +52,8 @@ type routerRun struct {
 	// latest has got the previous row, and is tried first.
 	latest *leaf
 	used   []*leaf
+	// insertedCount counts the calls of insertRow.
+	insertedCount int64
 }
 
 func newRouter(scope *plan.Scope, parent *writer, command string) (r *router, err error) {
@@ -132,7 +134,7 @@ func (r *router) compileInsertions(scope *plan.Scope, source *insertion, alias s
 			return err
 		}
 		if clause != nil {
-			if n.conflict, err = n.compileConflict(leafScope, alias, r.translateConflict(scope.Environment.Catalog, l, clause)); err != nil {
+			if n.conflict, err = n.compileConflict(leafScope, r.parent.table, alias, r.translateConflict(scope.Environment.Catalog, l, clause)); err != nil {
 				return err
 			}
 		}
@@ -159,7 +161,7 @@ func (r *router) getRun(s *exec.State) *routerRun { return exec.GetLocal[routerR
 // start precedes the first row of an execution.
 func (r *router) start(s *exec.State) {
 	run := r.getRun(s)
-	run.latest, run.used = nil, run.used[:0]
+	run.latest, run.used, run.insertedCount = nil, run.used[:0], 0
 }
 
 // useLeaf returns the batch of l, which endMutation will flush.
@@ -172,12 +174,19 @@ func (r *router) useLeaf(s *exec.State, l *leaf) *batch {
 	return l.getBatch(s)
 }
 
-// endMutation is that of the batch of each partition that has been used.
+// endMutation is that of the batch of each partition that has been used. Of several duplicate keys it reports the
+// earliest, whose row becomes the failedRow of the parent's batch.
 func (r *router) endMutation(s *exec.State, err error) error {
+	result, parent := err, r.parent.getBatch(s)
 	for _, l := range r.getRun(s).used {
-		err = l.getBatch(s).endMutation(err)
+		b := l.getBatch(s)
+		if own := b.endMutation(err); b.failedRow == 0 && own != err {
+			return own
+		} else if b.failedRow != 0 && (parent.failedRow == 0 || b.failedRow < parent.failedRow) {
+			result, parent.failedRow = own, b.failedRow
+		}
 	}
-	return err
+	return result
 }
 
 func (l *leaf) containsRow(s *exec.State) (bool, error) {
@@ -220,6 +229,8 @@ func (r *router) insertRow(s *exec.State, emit func(xmax types.Value) error) err
 	run := n.getRun(s)
 	run.attach(r.useLeaf(s, l))
 	run.resetRows()
+	run.rowNumberOffset = r.getRun(s).insertedCount - run.rowCount
+	r.getRun(s).insertedCount++
 	emitRow := func() error {
 		l.copyToParent(r.parent.getSlots(s, r.rowSlot), l.getSlots(s, n.firstSlot))
 		return emit(s.Slots[n.xmaxSlot])
@@ -401,7 +412,7 @@ func (m routedModification) updateRow(w *rowWriter, l *leaf, emit func() error) 
 		if err := w.write(rowChange{oldRow: w.oldRow, triggers: l.deleteTriggers}); err != nil || w.isRowSkipped {
 			return err
 		}
-		return m.router.insertRow(s, func(types.Value) error { return emit() })
+		return m.insertMovedRow(s, emit)
 	}
 	w.applyDurability()
 	if err := w.completeRow(&change); err != nil {
@@ -411,4 +422,21 @@ func (m routedModification) updateRow(w *rowWriter, l *leaf, emit func() error) 
 	}
 	l.copyToParent(parentRow, w.newRow)
 	return emit()
+}
+
+// insertMovedRow inserts the row at rowSlot, whose old version is at firstSlot. Unless the update has changed its region,
+// a partition with region_from derives that as for an INSERT that omits it.
+func (m routedModification) insertMovedRow(s *exec.State, emit func() error) error {
+	l, err := m.router.findLeaf(s)
+	if err != nil {
+		return err
+	}
+	if p, newRow := l.parentRegion, m.getSlots(s, m.router.rowSlot); p != nil {
+		region := slices.Index(l.ordinals, p.getRegionOrdinal())
+		isNull := func(ordinal int) bool { return newRow[slices.Index(l.ordinals, ordinal)].IsNull() }
+		if region >= 0 && newRow[region].Text() == s.Slots[m.firstSlot+region].Text() && !slices.ContainsFunc(p.listDeclaredOrdinals(), isNull) {
+			newRow[region] = types.Null
+		}
+	}
+	return m.router.insertRow(s, func(types.Value) error { return emit() })
 }

@@ -78,7 +78,7 @@ func newModification(scope *plan.Scope, w *writer, firstSlot int, targets []*pg_
 	if len(targets) == 0 {
 		err = w.addReferences(scope, true, nil)
 	} else {
-		m.assignments, err = w.compileAssignments(scope, firstSlot, targets)
+		m.assignments, err = w.compileAssignments(scope, w.table, firstSlot, targets)
 	}
 	if err != nil {
 		return nil, err

@@ -39,8 +39,9 @@ type arbiter struct {
 	decoder *table.Decoder
 }
 
+// compileConflict takes the table that the statement names, which is that of n or one of its ancestors.
 func (n *insertion) compileConflict(
-	scope *plan.Scope, alias string, clause *pg_query.OnConflictClause,
+	scope *plan.Scope, named *schema.Table, alias string, clause *pg_query.OnConflictClause,
 ) (c *conflictClause, err error) {
 	c = &conflictClause{rowDecoder: n.layout.Primary().NewFullDecoder()}
 	if c.arbiters, err = n.inferArbiters(scope, alias, clause.Infer); err != nil {
@@ -59,9 +60,10 @@ func (n *insertion) compileConflict(
 	}
 	n.tracksRows = n.tracksRows || n.source != nil || len(n.rows) > 1
 	scope = scope.NewSibling()
-	scope.AddRowAt(n.table, alias, n.firstSlot)
-	c.excludedSlot = scope.AddRow(n.table, "excluded")
-	if c.assignments, err = n.compileAssignments(scope, n.firstSlot, clause.TargetList); err != nil {
+	c.excludedSlot = scope.AllocateSlots(len(n.table.Columns))
+	scope.AddPartitionRowAt(named, n.table, alias, n.firstSlot)
+	scope.AddPartitionRowAt(named, n.table, "excluded", c.excludedSlot)
+	if c.assignments, err = n.compileAssignments(scope, named, n.firstSlot, clause.TargetList); err != nil {
 		return nil, err
 	}
 	if c.triggers, err = n.compileTriggers(scope, schema.Update, listOrdinals(c.assignments)); err != nil {

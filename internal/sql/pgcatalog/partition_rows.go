@@ -31,6 +31,10 @@ func definePartitionFunctions() {
 	builtin.DefineSet("pg_partition_ancestors(regclass) table relid regclass",
 		func(c *builtin.Context, arguments []types.Value) (oids []types.Value, _ error) {
 			catalog := getSnapshot(c).Catalog
+			for table, index := catalog.GetIndex(getOID(arguments[0])); index != nil && (table.PartitionKey != nil || index.Inherited != 0); {
+				oids = append(oids, toValue(index.OID))
+				table, index = catalog.GetIndex(index.Inherited)
+			}
 			for table := catalog.GetTable(getOID(arguments[0])); table != nil && (table.PartitionKey != nil || table.PartitionBound != nil); {
 				if oids = append(oids, toValue(table.OID)); table.PartitionBound == nil {
 					break

@@ -144,6 +144,7 @@ func addIndexes(s *rowSet) {
 			keys := attributes[:len(index.Columns)]
 			s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(attributes), "indnkeyatts", len(keys),
 				"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
+				"indisvalid", s.Catalog.IsIndexComplete(table, index.OID),
 				"indisprimary", index == table.PrimaryIndex(), "indisreplident", index.IsReplicaIdentity,
 				"indkey", toVector(append(index.ListColumnIDs(), index.Include...)), "indoption", toVector(options),
 				"indcollation", toVector(mapSlice(keys, func(key types.Field) schema.OID {

@@ -127,6 +127,17 @@ func (s *Scope) AddRowAt(relation *schema.Table, alias string, firstSlot int) {
 	s.items = append(s.items, s.newTableItem(relation, alias, firstSlot))
 }
 
+// AddPartitionRowAt is AddRowAt for a row of partition that the statement sees as one of its ancestor named, whose
+// columns may have another order. The two may be the same table.
+func (s *Scope) AddPartitionRowAt(named, partition *schema.Table, alias string, firstSlot int) {
+	item, ordinals := s.newTableItem(named, alias, firstSlot), named.MapColumns(partition)
+	for _, visible := range item.columns {
+		reference := visible.value.(*exec.ColumnRef)
+		reference.Slot = firstSlot + ordinals[reference.Slot-firstSlot]
+	}
+	item.tableOID, s.items = partition.OID, append(s.items, item)
+}
+
 // AddSystemColumn gives the latest row of s a column that * omits. The caller fills its slot.
 func (s *Scope) AddSystemColumn(name string, t types.Type) (slot int) {
 	slot = s.allocateSlots(1)

@@ -46,6 +46,17 @@ func (c *Catalog) ListDescendants(t *Table) (descendants []*Table) {
 	return descendants
 }
 
+// IsIndexComplete reports whether each partition of t, at every level, has a copy of the index oid of t. One that was
+// created with ONLY has none until they are attached.
+func (c *Catalog) IsIndexComplete(t *Table, oid OID) bool {
+	for _, partition := range c.ListPartitions(t) {
+		if !slices.ContainsFunc(partition.Indexes, func(x Index) bool { return x.Inherited == oid && c.IsIndexComplete(partition, x.OID) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // FindPartitionCheck returns the check that enforces the bounds of t and of its ancestors, or nil.
 func (t *Table) FindPartitionCheck() *Check {
 	for i := range t.Checks {
