@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,7 +50,8 @@ func RunTransaction(ctx context.Context, session Session, options TxnOptions, bo
 		}
 		txn.BeginStatement(StatementOptions{UnavailableTimeout: timeout})
 		err = body(txn)
-		if errors.Is(err, ErrRestartStatement) {
+		if err = cmp.Or(txn.CheckStatement(), err); errors.Is(err, ErrRestartStatement) {
+			txn.AcknowledgeDiscard()
 			continue
 		} else if err == nil {
 			err = txn.Commit(ctx)

@@ -16,6 +16,8 @@ type scriptedSession struct {
 
 func (s *scriptedSession) Begin(TxnOptions) Txn          { s.beginCount++; return s }
 func (*scriptedSession) BeginStatement(StatementOptions) {}
+func (*scriptedSession) CheckStatement() error           { return nil }
+func (*scriptedSession) AcknowledgeDiscard()             {}
 func (*scriptedSession) Rollback()                       {}
 
 func (s *scriptedSession) Commit(context.Context) error {

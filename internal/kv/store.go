@@ -181,8 +181,8 @@ type UnavailableTime struct {
 }
 
 // ErrRestartStatement reports that the snapshot moved and invalidated reads of the current
-// statement only. Its writes have been discarded. The caller discards its output and runs it again
-// from BeginStatement, or fails with 40001 if the client has seen output.
+// statement only. Its writes have been discarded (Txn.CheckStatement). The caller discards its output, calls
+// AcknowledgeDiscard, and runs it again from BeginStatement, or fails with 40001 if the client has seen output.
 var ErrRestartStatement = errors.New("kv: the statement must restart at a new snapshot")
 
 // ErrRowsTooLarge reports that the rows of a Get exceed ReadOptions.MaxBytes. The caller reads fewer keys at a time.
@@ -215,6 +215,13 @@ func (e *ConflictError) Unwrap() error { return e.Err }
 type Txn interface {
 	// BeginStatement starts a statement: the writes so far become visible to reads.
 	BeginStatement(options StatementOptions)
+	// CheckStatement returns nil unless the transaction has discarded the reads and writes of the current statement. The
+	// error is ErrRestartStatement, or that of the lock wait which followed the discard. Until AcknowledgeDiscard, every
+	// read, write and commit returns it too, and BeginStatement fails the transaction with 40001.
+	CheckStatement() error
+	// AcknowledgeDiscard promises that nothing of a discarded statement will be used: the caller runs it again from
+	// its start, or reports its failure. It does nothing for any other statement.
+	AcknowledgeDiscard()
 	// GetSchemaVersion is a cached read of SchemaVersionKey, own writes included; 0 if absent.
 	// Call it after each BeginStatement: a restart may change the result.
 	GetSchemaVersion(ctx context.Context) (int64, error)
@@ -280,7 +287,7 @@ type Txn interface {
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.
 	StopLockingReads()
 	// CheckSchemaUse fails with 40001 if the deferred move of a RefreshedSnapshot would change a part of the schema
-	// that the SchemaUser has used.
+	// that the SchemaUser has used. It includes CheckStatement.
 	CheckSchemaUse(ctx context.Context) error
 	// OpenReadView returns what the current statement sees, so that it can continue during later ones. It needs
 	// a FixedSnapshot, unless the statement reads no rows.

@@ -426,3 +426,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A test wrote the topology of a running router](router-test-writes-topology.md) | A data race that failed half of the runs with `-race` |
 | [A bounded-stale scan of deleted rows stopped two voters](stale-scan-skips-later-deletions.md) | A fetch keeps the limit on the deletions that it skips |
 | [A range move hid a change from a filtered scan](move-hides-change-from-scan.md) | Write skew: the target lacked the version that the scan had matched |
+| [A dropped restart lost acknowledged writes](dropped-restart-loses-writes.md) | The transaction keeps the error of a discarded statement |
+| [The error of a shared `WITH` query was dropped](shared-query-error-was-dropped.md) | A batched subquery met it for a row that was never read |
+| [`UPDATE ... RETURNING` panicked after its commit](returning-at-commit-in-bulk-transaction.md) | Its write made the transaction bulk |

@@ -142,3 +142,4 @@
 | Entry | Subject |
 | --- | --- |
 | [All mutants in one build](mutant-schemata.md) | Mutant schemata; mutations that were detected by chance |
+| [Discarded statements](discarded-statements.md) | The transaction keeps the error of a restart until a retry loop acknowledges it |

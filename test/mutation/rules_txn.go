@@ -15,4 +15,8 @@ var txnMutations = []mutation{
 		"c.Response.Timestamp != timestamp", "c.Response.Timestamp < timestamp"},
 	{"kv/txn", "TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters", "kv/txn/bulk.go",
 		"lockedAt > t.snapshot.timestamp", "lockedAt == 0"},
+	{integrationPackage, "TestRestartAtEachReadChangesNoResult", "kv/txn/restart.go",
+		"return t.failStatement(kv.ErrRestartStatement)", "return kv.ErrRestartStatement"},
+	{"kv/txn", "TestNextStatementAfterADroppedRestartFailsTheTransaction", "kv/txn/transaction.go",
+		`_ = t.fail(newSerializationError("a discarded statement"))`, "t.AcknowledgeDiscard()"},
 }

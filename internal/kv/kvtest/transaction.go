@@ -2,6 +2,7 @@ package kvtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -47,7 +48,9 @@ type transaction struct {
 	lockedKeys []string
 	waitsFor   *transaction // Guarded by the database's mutex.
 	conflict   error
-	stats      kv.Stats
+	// discardError is the result of CheckStatement.
+	discardError error
+	stats        kv.Stats
 }
 
 func applyWrites(rows *tree, writes ...kv.Pair) *tree {
@@ -62,12 +65,19 @@ func applyWrites(rows *tree, writes ...kv.Pair) *tree {
 }
 
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
+	if t.discardError != nil {
+		t.conflict, t.discardError = newConflictError(), nil
+	}
 	t.statement, t.stats = options, kv.Stats{}
 	t.statementReads, t.statementWrites, t.visibleWrites = len(t.reads), len(t.writes), len(t.writes)
 	if t.snapshot != nil {
 		t.visible = t.current.Copy()
 	}
 }
+
+func (t *transaction) CheckStatement() error { return t.discardError }
+
+func (t *transaction) AcknowledgeDiscard() { t.discardError = nil }
 
 // findStaleReadLocked returns the index of the first read that a later commit changed, or -1.
 func (t *transaction) findStaleReadLocked() int {
@@ -95,6 +105,7 @@ func (t *transaction) advanceSnapshot() (err error) {
 	}
 	if stale := t.findStaleReadLocked(); stale >= t.statementReads {
 		t.reads, t.writes, err = t.reads[:t.statementReads], t.writes[:t.statementWrites], kv.ErrRestartStatement
+		t.discardError = err
 	} else if stale >= 0 {
 		t.conflict = newConflictError()
 		return t.conflict
@@ -297,6 +308,9 @@ func (t *transaction) scanPage(ctx context.Context, scan *kv.Scan, options kv.Re
 }
 
 func (t *transaction) bufferWrite(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
+	if t.discardError != nil {
+		return t.discardError
+	}
 	if t.options.ReadOnly {
 		return pgerror.New(pgerrcode.InternalError, "write in a ReadOnly transaction")
 	}
@@ -424,10 +438,10 @@ func (t *transaction) StopLockingReads() {}
 
 // RequireSnapshot only refreshes: this store has no uncertainty, and defers no move.
 func (t *transaction) RequireSnapshot(_ context.Context, requirement kv.SnapshotRequirement) error {
-	if requirement == kv.RefreshedSnapshot || requirement == kv.CurrentSnapshot {
+	if t.discardError == nil && (requirement == kv.RefreshedSnapshot || requirement == kv.CurrentSnapshot) {
 		return t.advanceSnapshot()
 	}
-	return nil
+	return t.discardError
 }
 
 func (t *transaction) meetSnapshotRequirement(ctx context.Context) error {
@@ -436,7 +450,7 @@ func (t *transaction) meetSnapshotRequirement(ctx context.Context) error {
 	return t.RequireSnapshot(ctx, requirement)
 }
 
-func (t *transaction) CheckSchemaUse(context.Context) error { return nil }
+func (t *transaction) CheckSchemaUse(context.Context) error { return t.discardError }
 
 func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
 	return t.timestamp != 0 && time.Since(t.timestamp.Time()) > bound
@@ -452,8 +466,8 @@ func (t *transaction) Stats() kv.Stats { return t.stats }
 func (t *transaction) Commit(context.Context) error {
 	defer t.Rollback()
 	t.store.Commits.Add(1)
-	if t.conflict != nil || len(t.writes) == 0 {
-		return t.conflict
+	if err := cmp.Or(t.conflict, t.discardError); err != nil || len(t.writes) == 0 {
+		return err
 	}
 	if t.store.BeforeCommit != nil {
 		if err := t.store.BeforeCommit(); err != nil {

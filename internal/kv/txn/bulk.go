@@ -40,7 +40,8 @@ func (t *transaction) enforceMemoryBudget() error {
 	if t.locks.memoryError != nil {
 		return t.fail(t.locks.memoryError)
 	}
-	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly && !t.options.ForbidsBulk {
+	// A transaction with a committedRow has made its only write, which must stay in one log entry.
+	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly && !t.options.ForbidsBulk && t.committedRow == nil {
 		t.condenseReads()
 		t.byteCount = 0
 		t.writes.spill(t.gateway.host.Engine, t.gateway.memoryBudgetBytes)

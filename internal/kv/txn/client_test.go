@@ -54,7 +54,8 @@ func (c *client) requireLocks() { c.options.Locks = kv.VerifiedLocks }
 func (c *client) runStatement(statement func() error) error {
 	for {
 		c.BeginStatement(c.options)
-		if err := statement(); !errors.Is(err, kv.ErrRestartStatement) {
+		err := statement()
+		if c.AcknowledgeDiscard(); !errors.Is(err, kv.ErrRestartStatement) {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ func newSerializationError(cause string) *pgerror.Error {
 
 // fail makes err the result of every later operation.
 func (t *transaction) fail(err error) error {
-	t.failure = err
+	t.failure, t.isStatementDiscarded = err, false
 	return err
 }
 

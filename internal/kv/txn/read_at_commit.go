@@ -15,7 +15,7 @@ import (
 func (t *transaction) canReadAtCommit(key []byte) bool {
 	isRegional := func(read protocol.Read) bool { return kvkey.GetPartition(read.Span.Start).Home != clusterid.GlobalHome }
 	isEmpty := t.writes.getPosition() == 0 && !t.attempts.HasLocks() && !slices.ContainsFunc(t.reads.spans, isRegional)
-	return isEmpty && !t.retry.isRetry() && !t.isRemote(kvkey.GetPartition(key).Home)
+	return isEmpty && !t.isBulk() && !t.retry.isRetry() && !t.isRemote(kvkey.GetPartition(key).Home)
 }
 
 // readAtCommit stores the row at commitTimestamp in t.committedRow, unless that is nil.

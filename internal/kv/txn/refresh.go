@@ -72,7 +72,7 @@ func (t *transaction) deferRefresh(ctx context.Context, now, limit hlc.Timestamp
 // CheckSchemaUse implements kv.Txn.
 func (t *transaction) CheckSchemaUse(ctx context.Context) error {
 	if t.failure != nil || t.snapshot.timestamp >= t.snapshot.newerSchemaTimestamp {
-		return nil
+		return t.CheckStatement()
 	}
 	keys := t.options.SchemaUser.ListUsedSchemaKeys()
 	if len(keys) == 0 {

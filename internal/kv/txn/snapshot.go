@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
 )
@@ -210,25 +209,6 @@ func (t *transaction) discardReads(index int) {
 		t.byteCount -= getReadSize(discarded)
 	}
 	t.reads.spans = slices.Delete(t.reads.spans, index, len(t.reads.spans))
-}
-
-func (t *transaction) restartStatement() error {
-	t.statement.lockedAhead, t.locks.statement.isRestarting = nil, true
-	t.discardReads(t.statement.firstRead)
-	t.locks.required = t.locks.required[:t.statement.firstRequiredLock]
-	t.reads.conditions = slices.Delete(t.reads.conditions, t.statement.firstCondition, len(t.reads.conditions))
-	t.locks.lastRow = lockedRow{}
-	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
-	t.reads.hasSchema = t.reads.hasSchema && !t.statement.readsSchema
-	t.countRestart()
-	t.statement.hasFailedFetch = t.activeView != nil
-	if t.retry.restartCount-t.retry.queueRestartCount >= restartsBeforeEscalation && !t.snapshot.isStale() {
-		t.retry.locksReads = !t.options.ReadOnly
-		if t.options.ReadOnly && len(t.reads.spans) == 0 {
-			t.setSnapshot(max(t.snapshot.timestamp, t.snapshot.uncertaintyLimit))
-		}
-	}
-	return kv.ErrRestartStatement
 }
 
 // commitWaitForReads holds a default read until every clock has passed the global changes that it

@@ -18,6 +18,9 @@ func (t *transaction) meetSnapshotRequirement(ctx context.Context) error {
 
 // RequireSnapshot implements kv.Txn.
 func (t *transaction) RequireSnapshot(ctx context.Context, requirement kv.SnapshotRequirement) error {
+	if err := t.CheckStatement(); err != nil {
+		return err
+	}
 	switch requirement {
 	case kv.RefreshedSnapshot:
 		return t.refreshSnapshot(ctx)

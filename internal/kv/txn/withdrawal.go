@@ -39,7 +39,7 @@ func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
 	if err := t.awaitKey(ctx, victim.Group, bytes.Clone(victim.Response.ConflictingRead.Span.Start)); err != nil {
 		t.locks.statement.isRestarting = false
 		t.withdrawRequests(t.locks.requestNumber)
-		return err
+		return t.failStatement(err)
 	}
 	return restart
 }

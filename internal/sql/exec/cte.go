@@ -18,12 +18,15 @@ type commonTableState struct {
 	input      Iterator
 	isOpen     bool
 	isComplete bool
+	// err has ended the rows. A worker of Apply may keep it to itself, so every other scan that gets there must fail too.
+	err error
 }
 
 // reset empties the table and makes s its owner.
 func (t *CommonTable) reset(s *State) *commonTableState {
 	local := GetLocal[commonTableState](s, t.Local)
 	local.execution, local.isOpen, local.isComplete = s.root.execution, false, t.Plan == nil && t.stepNumber == 0
+	local.err = nil
 	local.rows.reset(s, t.Slots)
 	return local
 }
@@ -99,11 +102,11 @@ func (it *commonTableIterator) Open() error {
 
 func (it *commonTableIterator) Next() (bool, error) {
 	for it.position == it.local.rows.rowCount {
-		if it.local.isComplete {
-			return false, nil
+		if it.local.isComplete || it.local.err != nil {
+			return false, it.local.err
 		}
-		if err := it.Table.extend(it.owner, it.local); err != nil {
-			return false, err
+		if it.local.err = it.Table.extend(it.owner, it.local); it.local.err != nil {
+			return false, it.local.err
 		}
 	}
 	copy(it.s.Slots[it.FirstSlot:], it.local.rows.getRow(it.position))

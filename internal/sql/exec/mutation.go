@@ -106,6 +106,8 @@ type stepRun struct {
 	state             *State
 	isStarted, isDone bool
 	rowCount          int64
+	// err has ended the step. It fails the statement even if the reader of Output has dropped it.
+	err error
 	// emit is the method value of saveReturning.
 	emit func() error
 }
@@ -119,32 +121,30 @@ func newStepRuns(s *State, steps []MutationStep) []stepRun {
 }
 
 func (r *stepRun) reset() {
-	r.isStarted, r.isDone, r.rowCount = false, false, 0
+	r.isStarted, r.isDone, r.rowCount, r.err = false, false, 0, nil
 	if r.Output != nil {
 		r.Output.reset(r.state)
 	}
 }
 
 func (r *stepRun) advance() error {
-	if r.isDone {
-		return nil
-	}
 	if !r.isStarted {
 		r.isStarted = true
-		if err := r.Operation.Start(r.state, r.MutationStep); err != nil {
-			return err
-		}
+		r.err = r.Operation.Start(r.state, r.MutationStep)
+	}
+	if r.isDone || r.err != nil {
+		return r.err
 	}
 	rowCount, isDone, err := r.Operation.Advance(r.state, r.emit)
-	r.rowCount, r.isDone = r.rowCount+rowCount, isDone
+	r.rowCount, r.isDone, r.err = r.rowCount+rowCount, isDone, err
 	return err
 }
 
-func (r *stepRun) runToEnd() (err error) {
-	for err == nil && !r.isDone {
-		err = r.advance()
+func (r *stepRun) runToEnd() error {
+	for r.err == nil && !r.isDone {
+		r.err = r.advance()
 	}
-	return err
+	return r.err
 }
 
 func (r *stepRun) saveReturning() error {

@@ -12,6 +12,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -72,6 +73,18 @@ type Context struct {
 
 // GetMemoryLimit returns the statement's memory budget in bytes.
 func (c *Context) GetMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }
+
+// CheckStatement returns the outcome of work that has ended with err, which may be nil. If Txn has discarded the
+// statement, an operator may have dropped that error, and any row or other error since is void.
+func (c *Context) CheckStatement(err error) error {
+	if c.Txn == nil {
+		return err
+	}
+	if discardError := c.Txn.CheckStatement(); discardError != nil && !errors.Is(err, kv.ErrRestartStatement) {
+		return discardError
+	}
+	return err
+}
 
 // Layout is the size of a statement's State.
 type Layout struct{ SlotCount, LocalCount int }

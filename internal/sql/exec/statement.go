@@ -127,7 +127,7 @@ func (st *Statement) Start(c *Context, parameters []types.Value) (*Cursor, error
 		cursor = st.newCursor(NewState(c, st.Layout))
 	}
 	cursor.workingSet.Prefetch()
-	if err := cursor.start(c, parameters); err != nil {
+	if err := c.CheckStatement(cursor.start(c, parameters)); err != nil {
 		cursor.Close()
 		return nil, err
 	}
@@ -189,6 +189,15 @@ func (c *Cursor) advanceRoot() (bool, error) {
 
 // Next returns the next result row. The next call overwrites the slice.
 func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
+	row, ok, err = c.computeRow()
+	if err = c.state.CheckStatement(err); err != nil {
+		c.isExhausted = true
+		return nil, false, err
+	}
+	return row, ok, nil
+}
+
+func (c *Cursor) computeRow() (row []types.Value, ok bool, err error) {
 	defer pgerror.RecoverRaised(&err)
 	if c.isExhausted {
 		return nil, false, nil
@@ -212,6 +221,7 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 
 // SkipRemainingRows takes the row locks of the remaining rows, without evaluating Outputs.
 func (c *Cursor) SkipRemainingRows() (err error) {
+	defer func() { err = c.state.CheckStatement(err) }()
 	defer pgerror.RecoverRaised(&err)
 	for ok := !c.isExhausted; ok; {
 		ok, err = c.advanceRoot()

@@ -73,6 +73,9 @@ func (s *Schema) saveWithinStatement() error {
 
 // RollBackNested is RollBackTo for a savepoint within the running statement, which then had catalog.
 func (t *Transaction) RollBackNested(target *Savepoint, catalog *schema.Catalog) error {
+	if t.execution.CheckStatement(nil) != nil {
+		return kv.ErrRestartStatement // The reads and writes before target are gone too.
+	}
 	t.undoAfter(target)
 	if t.Schema.Catalog == catalog {
 		return nil

@@ -67,6 +67,7 @@ func (t *Transaction) PrepareRetry(err error, reach Retry) (Retry, error) {
 		reach = NoRetry
 	}
 	r := &t.retries
+	t.acknowledgeDiscard() // The statement runs again, or the client gets an error.
 	err = t.restartIfSpeculative(err)
 	if errors.Is(err, kv.ErrRestartStatement) && reach >= RestartStatement && r.restartCount < maxStatementRestarts {
 		if err := context.Cause(t.execution.Ctx); err != nil {
@@ -87,6 +88,12 @@ func (t *Transaction) PrepareRetry(err error, reach Retry) (Retry, error) {
 	t.Locks.ReleaseTableUsesAfter(r.transactionStart.lockCount) // A LOCK TABLE that waits for those may have caused err.
 	t.repeatFrom(&r.transactionStart)
 	return ReplayTransaction, ctxtime.Sleep(t.execution.Ctx, time.Duration(r.replayCount-immediateReplays)*replayDelayStep)
+}
+
+func (t *Transaction) acknowledgeDiscard() {
+	if t.HasSnapshot() {
+		t.execution.Txn.AcknowledgeDiscard()
+	}
 }
 
 func (t *Transaction) repeatFrom(start *Savepoint) {

@@ -117,7 +117,10 @@ func (t *Transaction) RunSilentStatement(start StatementStart, body func() error
 	err := kv.ErrRestartStatement
 	for i := 0; i < maxStatementRestarts && errors.Is(err, kv.ErrRestartStatement); i++ {
 		if err = t.BeginStatement(start); err == nil {
-			err = body()
+			err = t.execution.CheckStatement(body())
+		}
+		if err != nil {
+			t.acknowledgeDiscard()
 		}
 	}
 	return ConvertRestart(err)
@@ -129,7 +132,7 @@ func (t *Transaction) RunRestartableStatement(start StatementStart, body func() 
 	var initial Savepoint
 	t.markRestart(&initial)
 	return t.RunSilentStatement(start, func() error {
-		err := body()
+		err := t.execution.CheckStatement(body())
 		if errors.Is(err, kv.ErrRestartStatement) && t.execution.Depth == 0 {
 			t.repeatFrom(&initial)
 		}
