@@ -22,8 +22,8 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 		return fmt.Errorf("%w: it ends at frame %d, but frame %d had been synced (to start from an older "+
 			"copy on purpose, delete /dev/shm/regionsql-UID)", wal.ErrCorrupt, lastSequence, markedEnd.sequence)
 	}
-	if _, err := fileSystem.Stat(directory); err == nil && lastSequence == 0 && len(storedIndexes) > 0 {
-		return fmt.Errorf("%w: it has no frame, but the store has data", wal.ErrCorrupt)
+	if lastSequence == 0 && len(storedIndexes) > 0 {
+		return fmt.Errorf("%w: %q is missing or has no frame, but the store has data", wal.ErrCorrupt, directory)
 	}
 	logs, err := r.buildLogs()
 	var missingGroups MissingGroupsError

@@ -73,7 +73,7 @@ func (c *Config) lockDataDirectory() (io.Closer, error) {
 	if err := createDirectory(c.FS, c.DataDirectory); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(c.FS, c.FS.PathDir(c.FS.PathJoin(c.DataDirectory))); err != nil {
+	if err := storage.SyncDirectory(c.FS, c.FS.PathDir(c.FS.PathJoin(c.DataDirectory))); err != nil {
 		return nil, err
 	}
 	lock, err := c.FS.Lock(c.getPath(lockFile))
@@ -124,7 +124,7 @@ func (c *Config) saveMembership(member *membership) error {
 			return err
 		}
 	}
-	return syncDirectory(c.FS, c.DataDirectory)
+	return storage.SyncDirectory(c.FS, c.DataDirectory)
 }
 
 // checkRecoverable returns an error if no other node holds this node's data.
@@ -158,6 +158,17 @@ func (c *Config) verifyOnlyCopy() error {
 	return nil
 }
 
+// verifySingleNodeHasLog refuses a node that would wait forever for other nodes to refill it.
+func (c *Config) verifySingleNodeHasLog(self *identity) error {
+	if self.isBootstrapPending || len(self.registry.Get().ListNodes()) > 1 {
+		return nil
+	}
+	if _, err := c.FS.Stat(c.getPath(logDirectory)); err != nil {
+		return errors.Join(fmt.Errorf("find the write-ahead log: %w", err), c.checkRecoverable())
+	}
+	return nil
+}
+
 // quarantineStore moves a corrupt store aside, so that replication refills an empty one.
 func (c *Config) quarantineStore() error {
 	if err := c.checkRecoverable(); err != nil {
@@ -169,7 +180,7 @@ func (c *Config) quarantineStore() error {
 	if err := c.FS.Rename(c.getPath(storeDirectory), c.getPath(quarantineDirectory)); err != nil {
 		return err
 	}
-	return syncDirectory(c.FS, c.DataDirectory)
+	return storage.SyncDirectory(c.FS, c.DataDirectory)
 }
 
 func appendChecksum(body []byte) []byte {
@@ -216,13 +227,5 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return storage.SyncDirectory(fileSystem, parent)
 }

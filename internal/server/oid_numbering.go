@@ -18,6 +18,7 @@ import (
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/storage"
 	"regionsql/internal/transport"
 )
 
@@ -59,7 +60,7 @@ func (c *Config) saveOIDNumbering(formatVersion byte) error {
 	if err := replaceFile(c.FS, c.getPath(numberingFile), data); err != nil {
 		return err
 	}
-	return syncDirectory(c.FS, c.DataDirectory)
+	return storage.SyncDirectory(c.FS, c.DataDirectory)
 }
 
 // loadUpgradeOrigin also serves the result to the other nodes.

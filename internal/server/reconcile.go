@@ -35,10 +35,13 @@ func (n *instance) joinAndServe() error {
 	case <-n.ctx.Done():
 		return nil
 	}
-	if err := n.verifyOrAllowRefill(n.identity.Load().registry.Get()); err != nil {
+	self := n.identity.Load()
+	if err := n.verifySingleNodeHasLog(self); err != nil {
 		return err
 	}
-	self := n.identity.Load()
+	if err := n.verifyOrAllowRefill(self.registry.Get()); err != nil {
+		return err
+	}
 	l, err := n.startLayers(self)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/replication"
+	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
 
@@ -39,5 +40,5 @@ func (c *Config) verifyOrAllowRefill(view *topology.Topology) error {
 	if err := replaceFile(c.FS, c.getPath(refillFile), nil); err != nil {
 		return err
 	}
-	return syncDirectory(c.FS, c.DataDirectory)
+	return storage.SyncDirectory(c.FS, c.DataDirectory)
 }

@@ -10,7 +10,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -86,8 +85,15 @@ type Engine struct {
 	groups map[clusterid.GroupID]*GroupStore
 }
 
-// Open opens or creates the database in options.Directory.
+// Open opens or creates the database in options.Directory. If the manifest is damaged, or a file is missing or has the
+// wrong size, it changes nothing and returns an error for which IsCorruption holds. Reads verify the blocks of tables.
 func Open(options Options) (*Engine, error) {
+	if options.FS == nil {
+		options.FS = vfs.NewMem()
+	}
+	if err := inspectStore(options.FS, options.Directory, func(*Engine) error { return nil }); err != nil {
+		return nil, err
+	}
 	e, err := openDatabase(options, false)
 	if err != nil {
 		return nil, err
@@ -100,9 +106,6 @@ func Open(options Options) (*Engine, error) {
 
 // openDatabase returns an engine that is not initialized.
 func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
-	if options.FS == nil {
-		options.FS = vfs.NewMem()
-	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -120,7 +123,7 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	}
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
 	e := &Engine{options: options, failed: make(chan struct{}), groups: map[clusterid.GroupID]*GroupStore{}}
-	e.monitor.FS = options.FS
+	e.monitor.FS = manifestChecksumFS{options.FS}
 	e.CPU, e.loadSlots = background.NewCPUBucket(), semaphore.NewWeighted(maxConcurrentLoads)
 	e.pacer = pacedFS{FS: &spaceLimitedFS{FS: &e.monitor, engine: e}, computePause: e.computeTablePause, cpu: e.CPU}
 	e.pebbleOptions = e.buildPebbleOptions(&e.pacer)
@@ -128,9 +131,6 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	var err error
 	e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
 	e.pacer.isOpened.Store(err == nil)
-	if errors.Is(err, fs.ErrNotExist) { // A table is lost, or a damaged manifest names a deleted one.
-		err = errors.Join(ErrCorrupt, err)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %q: %w", options.Directory, err)
 	}

@@ -429,3 +429,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A dropped restart lost acknowledged writes](dropped-restart-loses-writes.md) | The transaction keeps the error of a discarded statement |
 | [The error of a shared `WITH` query was dropped](shared-query-error-was-dropped.md) | A batched subquery met it for a row that was never read |
 | [`UPDATE ... RETURNING` panicked after its commit](returning-at-commit-in-bulk-transaction.md) | Its write made the transaction bulk |
+| [One flipped bit in the manifest brought back deleted rows](damaged-manifest-revives-rows.md) | The store is verified before it is opened for writing |
+| [A single node without its log ran and answered nothing](missing-log-directory.md) | An only copy exits, and names the missing directory |

@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"io"
 	"maps"
 	"path"
 	"slices"
@@ -16,26 +15,15 @@ import (
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
+	"regionsql/internal/testutil/disktest"
 )
 
 // readDataFiles returns the contents of the log's and the store's files by path. Pebble's OPTIONS files hold no data.
 func readDataFiles(t *testing.T, disk vfs.FS) map[string]string {
-	contents := map[string]string{}
-	for _, directory := range []string{"data/wal", "data/store"} {
-		names, err := disk.List(directory)
-		testutil.RequireNoError(t, err)
-		for _, name := range names {
-			if name == "import" || strings.HasPrefix(name, "OPTIONS") {
-				continue
-			}
-			file, err := disk.Open(path.Join(directory, name))
-			testutil.RequireNoError(t, err)
-			data, err := io.ReadAll(file)
-			testutil.RequireNoError(t, err)
-			testutil.RequireNoError(t, file.Close())
-			contents[path.Join(directory, name)] = string(data)
-		}
-	}
+	contents := disktest.ReadFiles(t, disk, servertest.DataDirectory)
+	maps.DeleteFunc(contents, func(name, _ string) bool {
+		return !strings.HasPrefix(name, "data/wal/") && path.Dir(name) != "data/store" || strings.Contains(name, "OPTIONS")
+	})
 	return contents
 }
 

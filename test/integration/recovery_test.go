@@ -77,6 +77,9 @@ func TestS12NodeRejoinsWithDamagedDisk(t *testing.T) {
 				cluster.ReplaceDisk(2, disk)
 				cluster.Restart(2)
 				waitUntilVoterAgain(t, cluster, 2)
+				if _, err := disk.Stat("data/store.corrupt"); (err == nil) != strings.HasPrefix(damage, "store/") {
+					t.Errorf("the lookup of store.corrupt returned %v", err)
+				}
 				cluster.Kill(1)
 				time.Sleep(3 * time.Second)
 				ledger.StopAndCheck(2, 3)
@@ -86,7 +89,9 @@ func TestS12NodeRejoinsWithDamagedDisk(t *testing.T) {
 }
 
 func TestOnlyCopyIsNeverDiscarded(t *testing.T) {
-	for pattern, expected := range map[string]string{"store/*.sst": "only voter", "wal/*.wal": "only voter", "membership*": "no intact"} {
+	for pattern, expected := range map[string]string{
+		"store/*.sst": "only voter", "store/MANIFEST-*": "only voter", "wal/*.wal": "only voter", "membership*": "no intact",
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1})
 			flushStore(t, cluster, 1)

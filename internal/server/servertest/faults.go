@@ -44,6 +44,9 @@ func (c *Cluster) CopyDisk(id clusterid.NodeID) *vfs.MemFS {
 	return c.nodes[id-1].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
+// GetDisk returns the disk that a node uses.
+func (c *Cluster) GetDisk(id clusterid.NodeID) *vfs.MemFS { return c.nodes[id-1].disk }
+
 // ReplaceDisk kills a node and sets the disk of its next start.
 func (c *Cluster) ReplaceDisk(id clusterid.NodeID, disk *vfs.MemFS) {
 	c.t.Helper()
