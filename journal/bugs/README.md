@@ -431,3 +431,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`UPDATE ... RETURNING` panicked after its commit](returning-at-commit-in-bulk-transaction.md) | Its write made the transaction bulk |
 | [One flipped bit in the manifest brought back deleted rows](damaged-manifest-revives-rows.md) | The store is verified before it is opened for writing |
 | [A single node without its log ran and answered nothing](missing-log-directory.md) | An only copy exits, and names the missing directory |
+| [Damage to a temporary file was committed to every replica](damaged-temporary-file-is-committed.md) | All temporary files are verified by blocks |

@@ -129,7 +129,7 @@ func (t *transaction) tryReusePage(first *recordedScan, scan *kv.Scan, options k
 	cursor := first.cursor
 	cursor.Limit = t.getPageLimit(scan)
 	page := t.writes.overlay(protocol.Page{Pairs: first.pairs}, &cursor, t.getVisiblePosition(options))
-	if page.Boundary != nil {
+	if page.Boundary != nil || t.isBulk() && t.writes.spilled.err != nil {
 		return false
 	}
 	clear(scan.Pairs)
