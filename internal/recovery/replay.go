@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/topology"
 )
 
 // A replay outlasts one step, so its node keeps it until the driving node ends it or falls silent.
@@ -152,16 +154,38 @@ func (s *Service) advanceReplay(ctx context.Context, replay *host.Replay, incomi
 }
 
 func (s *Service) replayNextBatch(ctx context.Context, replay *host.Replay, group clusterid.GroupID, segment logSegment) error {
-	witness := &nodeState{ID: segment.Node, Process: segment.Process}
-	result, err := s.callNode(ctx, witness, request{Step: stepReadLog, Group: group, FirstIndex: replay.GetNextIndex()})
-	if err != nil {
-		return err
-	}
-	if len(result.Entries) == 0 {
-		return fmt.Errorf("node %d no longer has entry %d of group %d", segment.Node, replay.GetNextIndex(), group)
-	}
-	for i := 0; i < len(result.Entries) && !replay.IsComplete() && err == nil; i++ {
-		err = replay.ApplyEntry(result.Entries[i])
+	entries, err := s.readSegment(ctx, group, segment, replay.GetNextIndex())
+	for i := 0; i < len(entries) && !replay.IsComplete() && err == nil; i++ {
+		err = replay.ApplyEntry(entries[i])
 	}
 	return err
+}
+
+// readSegment returns entries of segment from firstIndex on. They are committed, so if the files of the segment's
+// witness are damaged, any other witness that has them serves as well.
+func (s *Service) readSegment(ctx context.Context, group clusterid.GroupID, segment logSegment, firstIndex uint64) ([][]byte, error) {
+	readFrom := func(witness *nodeState) ([][]byte, error) {
+		result, err := s.callNode(ctx, witness, request{Step: stepReadLog, Group: group, FirstIndex: firstIndex})
+		if err != nil {
+			return nil, err
+		} else if len(result.Entries) == 0 {
+			return nil, fmt.Errorf("node %d no longer has entry %d of group %d", witness.ID, firstIndex, group)
+		}
+		return result.Entries[:min(uint64(len(result.Entries)), segment.LastIndex+1-firstIndex)], nil
+	}
+	entries, err := readFrom(&nodeState{ID: segment.Node, Process: segment.Process})
+	if err == nil {
+		return entries, nil
+	}
+	view := s.Registry.Get()
+	others := slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
+		return node.ID == segment.Node || !slices.Contains(view.Groups[group].Witnesses, node.ID)
+	})
+	for _, witness := range s.collectNodeStates(ctx, others) {
+		if entries, otherErr := readFrom(witness); otherErr == nil {
+			s.Host.Logger.Warn("the recovery reads entries from another witness", "witness", witness.ID, "error", err)
+			return entries, nil
+		}
+	}
+	return nil, err
 }

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil/disktest"
 )
 
 // Only one witness receives the second commit, and its report reaches only the gateway.
@@ -57,4 +58,28 @@ func checkWitnessRestart(t *testing.T, cluster *servertest.Cluster, disk string)
 	}
 	requireOutput(t, cluster, 1, acceptLoss("eu-west"), expectedOutput)
 	expectTrue(t, cluster.Connect(1), fmt.Sprintf("SELECT count(*) = %d FROM orders", expectedRowCount))
+}
+
+func TestRecoveryReadsDamagedEntriesFromAnotherWitness(t *testing.T) {
+	for _, damagedRegion := range []string{"us-east", "us-west"} {
+		t.Run(damagedRegion, func(t *testing.T) {
+			runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+				const note = "only the logs have this row"
+				client := cluster.Connect(7)
+				servertest.Execute(t, client, "CREATE TABLE orders (note text) WITH (home_region = 'eu-west', durability = 'region')")
+				servertest.Execute(t, client, "INSERT INTO orders VALUES ('"+note+"')")
+				time.Sleep(time.Second)
+				wipeAndRestart(t, cluster, cluster.ListNodes("eu-west")...)
+				flipCount := 0
+				for _, node := range cluster.ListNodes(damagedRegion) {
+					flipCount += disktest.FlipText(t, cluster.GetDisk(node), "data/witness", note)
+				}
+				if flipCount == 0 {
+					t.Fatal("no witness has the row")
+				}
+				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Zero loss is certified")
+				expectTrue(t, cluster.Connect(1), "SELECT min(note) = '"+note+"' FROM orders")
+			})
+		})
+	}
 }

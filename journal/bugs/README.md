@@ -432,3 +432,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [One flipped bit in the manifest brought back deleted rows](damaged-manifest-revives-rows.md) | The store is verified before it is opened for writing |
 | [A single node without its log ran and answered nothing](missing-log-directory.md) | An only copy exits, and names the missing directory |
 | [Damage to a temporary file was committed to every replica](damaged-temporary-file-is-committed.md) | All temporary files are verified by blocks |
+| [A witness claimed entries that it could not supply](missing-witness-file.md) | A start verifies the ranges, and a recovery tries the other witnesses |

@@ -58,8 +58,20 @@ func (r *Range) Code(c *codec.Codec) {
 	codec.Bool(c, &r.IsContiguous)
 }
 
+// storeReplay rebuilds the index of a Store from its frames.
+type storeReplay struct {
+	*Store
+	// previousIndexes has the entriesRecord.previousIndex of each batch.
+	previousIndexes map[batchEnd]uint64
+}
+
+type batchEnd struct {
+	group     clusterid.GroupID
+	lastIndex uint64
+}
+
 // replayFrame leaves the batches in the order of the frames, which finishReplay corrects.
-func (s *Store) replayFrame(position wal.Position, frame []byte) (err error) {
+func (s storeReplay) replayFrame(position wal.Position, frame []byte) (err error) {
 	for rest := frame; len(rest) > 0; {
 		kind, encoded := rest[0], rest[1:]
 		switch kind {
@@ -67,6 +79,7 @@ func (s *Store) replayFrame(position wal.Position, frame []byte) (err error) {
 			var record entriesRecord
 			rest, err = codec.DecodePrefix(encoded, &record)
 			log := s.getOrCreateLog(record.group)
+			s.previousIndexes[batchEnd{record.group, record.getLastIndex()}] = record.previousIndex
 			log.batches = append(log.batches, batch{
 				record.getLastIndex(), position, uint32(len(frame) - len(encoded)), uint32(len(encoded) - len(rest)),
 			})
@@ -87,7 +100,7 @@ func (s *Store) replayFrame(position wal.Position, frame []byte) (err error) {
 	return nil
 }
 
-func (s *Store) finishReplay() error {
+func (s storeReplay) finishReplay() error {
 	for group, log := range s.logs {
 		if len(log.synced.ranges) == 0 {
 			return fmt.Errorf("%w: group %d has entries but no state record", wal.ErrCorrupt, group)
@@ -99,6 +112,24 @@ func (s *Store) finishReplay() error {
 			log.putBatch(next)
 		}
 		log.dropReleasedBatches()
+		if err := s.verifyRanges(log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyRanges detects the loss of the oldest files, which the write-ahead log cannot tell from a truncation.
+func (s storeReplay) verifyRanges(log *groupLog) error {
+	group := log.synced.group
+	for _, retained := range log.synced.ranges {
+		for index := retained.FirstIndex; index <= retained.LastIndex; {
+			position, _ := log.findBatch(index)
+			if position == len(log.batches) || s.previousIndexes[batchEnd{group, log.batches[position].lastIndex}] >= index {
+				return fmt.Errorf("%w: no file has entry %d of group %d", wal.ErrCorrupt, index, group)
+			}
+			index = log.batches[position].lastIndex + 1
+		}
 	}
 	return nil
 }

@@ -47,14 +47,15 @@ type Store struct {
 	writer
 }
 
-// Open recovers the store. It returns an error that wraps wal.ErrCorrupt if synced records are damaged.
+// Open recovers the store. It returns an error that wraps wal.ErrCorrupt if synced records are damaged or missing.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, wake: eventloop.NewSignal(), logs: map[clusterid.GroupID]*groupLog{}}
+	replay := storeReplay{s, map[batchEnd]uint64{}}
 	var err error
-	if s.file, err = wal.Open(options.Log, s.replayFrame); err != nil {
+	if s.file, err = wal.Open(options.Log, replay.replayFrame); err != nil {
 		return nil, err
 	}
-	if err := s.finishReplay(); err != nil {
+	if err := replay.finishReplay(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.syncedSequence = s.file.GetLastSequence()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/storage/wal"
 	"regionsql/internal/testutil"
+	"regionsql/internal/testutil/disktest"
 )
 
 const (
@@ -228,11 +230,39 @@ func TestRangeIsReportedOnlyIfItContinuesACheckpoint(t *testing.T) {
 	}
 }
 
+func TestStoreThatOpensAfterAnyDamageHasEachEntryThatItDescribes(t *testing.T) {
+	s := openTestStore(t)
+	for index := uint64(0); index < 150; index += 10 {
+		s.appendEntries(busyGroup, index, 10)
+		<-s.StartSync()
+	}
+	files := disktest.ReadFiles(t, s.disk, "/witness")
+	for _, path := range files.ListPaths() {
+		for description, damaged := range files.ListDamages(path, 211) {
+			store, err := Open(Options{Log: wal.Options{FS: damaged.CreateDisk(t), Directory: "/witness", SegmentSize: testSegmentSize}})
+			if errors.Is(err, wal.ErrCorrupt) {
+				continue
+			}
+			testutil.RequireNoError(t, err)
+			entries, _, err := store.Read(busyGroup, 1, math.MaxInt)
+			if described := store.Describe()[busyGroup].GetLastRange(); err != nil || uint64(len(entries)) != described.LastIndex {
+				t.Errorf("%s: read %d entries of the range %+v: %v", description, len(entries), described, err)
+			}
+			for i, entry := range entries {
+				if !bytes.Equal(entry, buildEntry(busyGroup, uint64(i+1))) {
+					t.Errorf("%s: entry %d is %q", description, i+1, entry)
+				}
+			}
+			testutil.RequireNoError(t, store.Close())
+		}
+	}
+}
+
 func FuzzReplay(f *testing.F) {
 	seed := codec.Append([]byte{kindEntries}, &entriesRecord{group: 2, entries: [][]byte{nil, []byte("entry")}})
 	f.Add(codec.Append(append(seed, kindState), &stateRecord{group: 2, ranges: []Range{{1, 2, 3, true}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		s := &Store{logs: map[clusterid.GroupID]*groupLog{}}
+		s := storeReplay{&Store{logs: map[clusterid.GroupID]*groupLog{}}, map[batchEnd]uint64{}}
 		err := s.replayFrame(wal.Position{}, frame)
 		if err == nil {
 			err = s.finishReplay()
