@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -141,6 +142,19 @@ func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, erro
 }
 
 func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, error) {
+	for waitStart := time.Now(); ; {
+		outcome, err := s.trySchemaChange(st, node)
+		if outcome.unfinished == nil || !outcome.unfinished.NeedsClientTransaction() {
+			return outcome, err
+		}
+		s.txn.DiscardTxn() // The change that it waits for needs the lock on the catalog.
+		if err := outcome.unfinished.WaitForRetry(s.execution.Ctx, waitStart); err != nil {
+			return completion{}, err
+		}
+	}
+}
+
+func (s *Session) trySchemaChange(st *step, node *pg_query.Node) (completion, error) {
 	if err := s.txn.CheckWritable(ddl.GetTag(node)); err != nil {
 		return completion{}, err
 	}

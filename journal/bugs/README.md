@@ -433,3 +433,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A single node without its log ran and answered nothing](missing-log-directory.md) | An only copy exits, and names the missing directory |
 | [Damage to a temporary file was committed to every replica](damaged-temporary-file-is-committed.md) | All temporary files are verified by blocks |
 | [A witness claimed entries that it could not supply](missing-witness-file.md) | A start verifies the ranges, and a recovery tries the other witnesses |
+| [A refresh that waited for an index build stopped its node](refresh-during-index-build.md) | A waiting statement that runs a query is repeated by its session |

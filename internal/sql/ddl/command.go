@@ -117,16 +117,28 @@ func (c *Command) commitEdits(ctx context.Context, edit func(kv.Txn) *statement)
 	})
 }
 
+// NeedsClientTransaction reports whether the statement is waiting to run a query, which only its session can do. Instead of
+// calling Run, the session then rolls back, calls WaitForRetry and repeats the statement.
+func (c *Command) NeedsClientTransaction() bool {
+	node := c.request.Statement
+	return c.staged == nil && (node.GetRefreshMatViewStmt() != nil || node.GetCreateTableAsStmt() != nil)
+}
+
+// WaitForRetry precedes each repetition of a statement that has waited since waitStart.
+func (c *Command) WaitForRetry(ctx context.Context, waitStart time.Time) error {
+	if timeout := c.request.LockTimeout; timeout > 0 && time.Since(waitStart) >= timeout {
+		return pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+	}
+	if err := ctxtime.Sleep(ctx, changePollInterval); err != nil {
+		return err
+	}
+	return c.waitForRegions(ctx)
+}
+
 // Run completes the statement. After an error other than 40003 the schema is as it was before.
 func (c *Command) Run(ctx context.Context) error {
 	for waitStart := time.Now(); c.staged == nil; {
-		if timeout := c.request.LockTimeout; timeout > 0 && time.Since(waitStart) >= timeout {
-			return pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
-		}
-		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil {
-			return err
-		}
-		if err := c.waitForRegions(ctx); err != nil {
+		if err := c.WaitForRetry(ctx, waitStart); err != nil {
 			return err
 		}
 		err := c.commitEdits(ctx, func(txn kv.Txn) *statement { return c.start(ctx, txn) })

@@ -92,6 +92,30 @@ func TestStatementsDuringChange(t *testing.T) {
 	}
 }
 
+func TestRefreshWaitsForAnIndexBuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewStore()
+		pausing := &pausingStore{Store: store.NewGateway(clusterid.PrimaryRegion), resumed: make(chan struct{})}
+		pausing.BeforeCommit = func() error { pausing.isPaused.Store(pausing.isArmed.Load()); return nil }
+		refresher, builder := connect(t, store), connect(t, pausing)
+		servertest.Execute(t, refresher, `CREATE TABLE source AS SELECT 1 AS code;
+			CREATE MATERIALIZED VIEW t AS TABLE source; INSERT INTO source VALUES (2)`)
+		pausing.isArmed.Store(true)
+		go servertest.Execute(t, builder, "CREATE INDEX ON t (code)")
+		synctest.Wait()
+		servertest.Execute(t, refresher, "SET lock_timeout = '2s'")
+		if _, err := refresher.Exec(t.Context(), "REFRESH MATERIALIZED VIEW t"); servertest.GetSQLState(err) != pgerrcode.LockNotAvailable {
+			t.Errorf("a refresh during the build returned %v, expected a lock timeout", err)
+		}
+		time.AfterFunc(time.Second, func() { close(pausing.resumed) })
+		servertest.Execute(t, refresher, "REFRESH MATERIALIZED VIEW t")
+		if count := servertest.QueryValue[int](t, refresher, "SELECT count(*) FROM t"); count != 2 || len(loadTable(t, store).Indexes) != 2 {
+			t.Errorf("got %d rows and %d indexes, expected 2 of each", count, len(loadTable(t, store).Indexes))
+		}
+		checkIndexes(t, store)
+	})
+}
+
 func TestOnlyUnreferencedStorageIsCollected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore()
