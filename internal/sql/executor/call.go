@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ import (
 const (
 	// maxCallDepth bounds the routines that run at once.
 	maxCallDepth = 3000
+	// maxStackFrames bounds the Go stack, whatever expressions lie between the calls. It is checked once in
+	// callsPerStackCheck nested calls, because that takes time in proportion to the stack.
+	maxStackFrames, callsPerStackCheck = 500_000, 16
 	// stepsPerCheck is the number of calls and loop iterations between two checks for cancellation.
 	stepsPerCheck = 64
 )
@@ -48,7 +52,19 @@ type Activation interface {
 // EnterCall accounts for a call that needs stackBytes.
 func (x *Executor) EnterCall(stackBytes int) error {
 	x.Call.depth++
-	return cmp.Or(x.ReserveStack(stackBytes), x.CountStep())
+	return cmp.Or(x.ReserveStack(stackBytes), x.checkStackFrames(), x.CountStep())
+}
+
+func (x *Executor) checkStackFrames() error {
+	x.checkedCallDepth = min(x.checkedCallDepth, x.Call.depth-1)
+	if x.Call.depth < x.checkedCallDepth+callsPerStackCheck {
+		return nil
+	}
+	if runtime.Callers(maxStackFrames, make([]uintptr, 1)) > 0 {
+		return newStackDepthError()
+	}
+	x.checkedCallDepth = x.Call.depth
+	return nil
 }
 
 // ReserveStack adds byteCount, which may be negative, to the estimated stack of the running call.

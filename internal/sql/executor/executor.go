@@ -76,6 +76,8 @@ type Executor struct {
 	connection Connection
 	// nestedPlanBytes is the sum over the running nested statements.
 	nestedPlanBytes int
+	// checkedCallDepth is the number of running calls that checkStackFrames has seen.
+	checkedCallDepth int
 	// outerFrames are those of the statements that enclose the running one.
 	outerFrames            []exec.Frame
 	stepCount, noticeCount uint
