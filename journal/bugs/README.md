@@ -435,3 +435,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A witness claimed entries that it could not supply](missing-witness-file.md) | A start verifies the ranges, and a recovery tries the other witnesses |
 | [A refresh that waited for an index build stopped its node](refresh-during-index-build.md) | A waiting statement that runs a query is repeated by its session |
 | [Recursion through a domain's check overflowed the stack](domain-recursion-overflows-stack.md) | The depth of the real stack is checked, not only an estimate |
+| [A spilled composite value could not be read](spilled-composite-value.md) | A file's reader has the field lists of its writer |

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionsql/internal/pgwire/pgwiretest"
+	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
 
@@ -146,5 +147,23 @@ func TestEventsBeyondTheMemoryBudgetKeepTheirOrder(t *testing.T) {
 		if tag, err := connection.Exec(t.Context(), test.statement); !strings.Contains(fmt.Sprint(tag, err), test.expected) {
 			t.Fatalf("%s: got %v, %v; expected %s", test.statement, tag, err, test.expected)
 		}
+	}
+}
+
+func TestSpilledEventsKeepTheirCompositeValues(t *testing.T) {
+	node := pgwiretest.Start(t, pgwiretest.Options{})
+	servertest.Execute(t, node.Connect(t), `CREATE TYPE pair AS (a int, b text);
+		CREATE TABLE t (id int PRIMARY KEY, value pair); INSERT INTO t SELECT i, ROW(i, 'x')::pair FROM generate_series(1, 3000) i;
+		CREATE TABLE sums (total bigint);
+		CREATE FUNCTION add_sum() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO sums SELECT sum((value).a) FROM changed; RETURN NULL; END';
+		CREATE FUNCTION check_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT (new.value).a = -new.id; RETURN NULL; END';
+		CREATE TRIGGER add_sum AFTER UPDATE ON t REFERENCING OLD TABLE AS changed EXECUTE FUNCTION add_sum();
+		CREATE TRIGGER check_row AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION check_row();
+		ALTER ROLE root SET statement_memory_limit = '2MB'`)
+	connection := node.Connect(t)
+	servertest.Execute(t, connection, "UPDATE t SET value = ROW(-id, 'y')")
+	if total, expected := servertest.QueryValue[int](t, connection, "TABLE sums"), 3000*3001/2; total != expected {
+		t.Errorf("the transition table has the sum %d, expected %d", total, expected)
 	}
 }

@@ -61,7 +61,8 @@ type RowReader struct {
 func (f *RowFile) NewReader() (*RowReader, error) {
 	err := f.writePending()
 	f.pending = nil
-	return &RowReader{source: bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.fileBytes), rowFileBufferBytes)}, err
+	// Only a copy of f.row has the field lists of the records.
+	return &RowReader{source: bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.fileBytes), rowFileBufferBytes), row: f.row}, err
 }
 
 // ReadRow is that of the file's own reader.
