@@ -436,3 +436,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A refresh that waited for an index build stopped its node](refresh-during-index-build.md) | A waiting statement that runs a query is repeated by its session |
 | [Recursion through a domain's check overflowed the stack](domain-recursion-overflows-stack.md) | The depth of the real stack is checked, not only an estimate |
 | [A spilled composite value could not be read](spilled-composite-value.md) | A file's reader has the field lists of its writer |
+| [A grouped view over a table and its parent broke pg_dump](grouped-view-over-parent.md) | The trial catalog keeps the key as a unique index |

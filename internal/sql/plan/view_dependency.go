@@ -31,6 +31,7 @@ func NeedsPrimaryKey(environment Environment, view *schema.Table, oid schema.OID
 	}
 	keyless := schema.Clone(relation)
 	keyless.Columns = append(keyless.Columns, schema.Column{ID: keyless.NextColumnID, Type: types.UUID, Hidden: true})
+	keyless.Indexes = append(keyless.Indexes, *keyless.PrimaryIndex()) // The view's other tables may reference it.
 	keyless.PrimaryIndex().Columns = []schema.IndexColumn{{Column: keyless.NextColumnID}}
 	editor := environment.Catalog.Edit()
 	editor.Put(keyless)

@@ -197,3 +197,15 @@ UPDATE rings SET parent = 5 - id WHERE id IN (1, 2);
 --> UPDATE 2
 SELECT count(*), count(DISTINCT region) FROM rings;
 --> 6 | 1
+
+-- A grouped view over a table and its parent depends on the parent's key only if it reads a column through that.
+CREATE TABLE buyers (id int PRIMARY KEY, email text, region text) WITH (locality = 'regional_by_row', region_column = 'region');
+--> CREATE TABLE
+CREATE TABLE purchases (id int PRIMARY KEY, buyer int REFERENCES buyers, region text) WITH (locality = 'regional_by_row', region_column = 'region', region_from = 'buyer');
+--> CREATE TABLE
+CREATE VIEW purchases_by_email AS SELECT b.email, count(*) FROM buyers b JOIN purchases p ON p.buyer = b.id GROUP BY b.email;
+--> CREATE VIEW
+CREATE VIEW purchases_by_buyer AS SELECT b.email, count(*) FROM buyers b JOIN purchases p ON p.buyer = b.id GROUP BY b.id;
+--> CREATE VIEW
+SELECT r.ev_class::regclass FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_constraint c ON c.oid = d.refobjid WHERE c.conname = 'buyers_pkey';
+--> purchases_by_buyer
