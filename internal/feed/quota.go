@@ -29,6 +29,8 @@ type Usage struct {
 	Feed                      string
 	RetainedBytes, QuotaBytes uint64
 	InvalidReason             string
+	// lacksSpace is set if the node's disk cannot take the feed's next changes.
+	lacksSpace bool
 }
 
 // NeedsAlert reports whether the feed has used half of its quota.
@@ -62,11 +64,14 @@ func (s *Service) enforceQuotas(ctx context.Context) error {
 		return nil
 	}
 	for i, usage := range usages {
-		if usage.RetainedBytes <= usage.QuotaBytes {
+		if usage.RetainedBytes <= usage.QuotaBytes && !usage.lacksSpace {
 			continue
 		}
 		reason := fmt.Sprintf("node %d retained %s of changes, more than the quota of %s",
 			s.Host.Node, humanize.IBytes(usage.RetainedBytes), humanize.IBytes(usage.QuotaBytes))
+		if usage.lacksSpace {
+			reason = fmt.Sprintf("the disk of node %d had no space for its changes", s.Host.Node)
+		}
 		if err := s.Invalidate(ctx, feeds[i], reason); err != nil {
 			return err
 		}
@@ -88,7 +93,7 @@ func (s *Service) measureUsage(measured *Feed) Usage {
 		usage.QuotaBytes = min(usage.QuotaBytes, diskBytes/fullDiskQuotaDivisor)
 	}
 	if measured.InvalidReason == "" {
-		usage.RetainedBytes = s.Host.CountRetainedBytes(measured.Confirmed, changelog.NewHomeSet(measured.Homes))
+		usage.RetainedBytes, usage.lacksSpace = s.Host.CountRetainedBytes(measured.Confirmed, changelog.NewHomeSet(measured.Homes))
 	}
 	return usage
 }

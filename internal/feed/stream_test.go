@@ -264,7 +264,7 @@ func TestFeedPastItsQuotaIsInvalidated(t *testing.T) {
 		if _, isGap := errors.AsType[*feed.GapError](reader.catchUp(3)); !isGap {
 			t.Error("the stream of an invalid feed reports no gap")
 		}
-		if byteCount := service.Host.CountRetainedBytes(0, 0); byteCount != 0 {
+		if byteCount, _ := service.Host.CountRetainedBytes(0, 0); byteCount != 0 {
 			t.Errorf("a node retains %d bytes for an invalid feed", byteCount)
 		}
 	})

@@ -23,10 +23,13 @@ type Batch struct {
 	key, value []byte
 	// tableEnds has the number of changes at each EndTable.
 	tableEnds []int
-	err       error
+	// tablePaths names the temporary tables that await their ingestion.
+	tablePaths []string
+	spilled    spilledChanges
+	err        error
 }
 
-// NewBatch returns an empty batch. One that is never committed needs no cleanup.
+// NewBatch returns an empty batch. One that is never committed needs no cleanup, unless it has spilled.
 func (g *GroupStore) NewBatch() *Batch { return &Batch{store: g, batch: g.engine.db.NewBatch()} }
 
 func (b *Batch) encodeKey(kind byte, key []byte) []byte {
@@ -77,6 +80,9 @@ func (b *Batch) SetCheckpoint(index uint64, data []byte) {
 
 // Commit applies the batch atomically, without syncing it, and releases it.
 func (b *Batch) Commit() error {
+	if b.spilled.byteCount > 0 {
+		return b.Ingest(hlc.MaxTimestamp)
+	}
 	if b.err == nil {
 		b.err = b.writeThroughCache(func() error { return b.batch.Commit(pebble.NoSync) })
 	}
@@ -92,6 +98,7 @@ func (b *Batch) writeThroughCache(write func() error) error {
 			b.store.clearCache(allIndexes)
 			return err
 		}
+		b.evictSpilledRows()
 		b.updateCache(contents)
 		return nil
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 // CountBytes returns the size of the batch.
-func (b *Batch) CountBytes() int { return b.batch.Len() }
+func (b *Batch) CountBytes() int { return b.spilled.byteCount + b.batch.Len() }
 
 // EndTable makes Ingest start another table with the next change. A table that spans rows of other batches cannot
 // enter the last level, and is compacted with them.
@@ -43,24 +43,28 @@ func (g *GroupStore) ensureVersionsAreDurable(through hlc.Timestamp) error {
 }
 
 func (b *Batch) ingestAsTables() error {
-	var paths []string
-	b.EndTable()
-	contents, writtenCount := b.batch.Reader(), 0
-	for _, end := range b.tableEnds {
-		if end == writtenCount {
-			continue
-		}
-		path, err := b.writeTable(&contents, end-writtenCount)
-		if err != nil {
-			return err // The node stops, and Open removes the files.
-		}
-		paths, writtenCount = append(paths, path), end
+	if b.writeTables(); b.err != nil {
+		return b.err // The node stops, and Open removes the files.
 	}
 	engine := b.store.engine
 	engine.ingestionTimes.Store(b.store.group, time.Now())
-	ingest := func() error { return engine.db.Ingest(context.Background(), paths) }
+	ingest := func() error { return engine.db.Ingest(context.Background(), b.tablePaths) }
 	// Pebble first flushes a memtable that overlaps a table.
 	return b.writeThroughCache(func() error { return engine.pacer.runAwaitingFlush(ingest) })
+}
+
+// writeTables writes the changes that are in memory to temporary tables.
+func (b *Batch) writeTables() {
+	b.EndTable()
+	contents, writtenCount := b.batch.Reader(), 0
+	for _, end := range b.tableEnds {
+		if end > writtenCount && b.err == nil {
+			var path string
+			path, b.err = b.writeTable(&contents, end-writtenCount)
+			b.tablePaths, writtenCount = append(b.tablePaths, path), end
+		}
+	}
+	b.tableEnds = b.tableEnds[:0]
 }
 
 // writeTable consumes changeCount changes of contents.

@@ -437,3 +437,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Recursion through a domain's check overflowed the stack](domain-recursion-overflows-stack.md) | The depth of the real stack is checked, not only an estimate |
 | [A spilled composite value could not be read](spilled-composite-value.md) | A file's reader has the field lists of its writer |
 | [A grouped view over a table and its parent broke pg_dump](grouped-view-over-parent.md) | The trial catalog keeps the key as a unique index |
+| [One update of wide rows exhausted every voter, again at each restart](wide-rows-exhaust-voters.md) | Batches spill to ingested tables, and captures are bounded in bytes |

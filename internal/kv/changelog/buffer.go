@@ -28,6 +28,32 @@ func (b *Buffer) Add(change *Change) {
 	b.entries = append(b.entries, bufferEntry{change.Timestamp, start, len(b.data)})
 }
 
+// CountBytes returns the size of the encoded changes.
+func (b *Buffer) CountBytes() int { return len(b.data) }
+
+// FindMedianTimestamp requires a change.
+func (b *Buffer) FindMedianTimestamp() hlc.Timestamp {
+	timestamps := make([]hlc.Timestamp, len(b.entries))
+	for i, entry := range b.entries {
+		timestamps[i] = entry.timestamp
+	}
+	slices.Sort(timestamps)
+	return timestamps[len(timestamps)/2]
+}
+
+// DropAfter removes the changes above timestamp.
+func (b *Buffer) DropAfter(timestamp hlc.Timestamp) {
+	data, entries := b.data[:0], b.entries[:0]
+	for _, entry := range b.entries {
+		if entry.timestamp <= timestamp {
+			start := len(data)
+			data = append(data, b.data[entry.start:entry.end]...)
+			entries = append(entries, bufferEntry{entry.timestamp, start, len(data)})
+		}
+	}
+	b.data, b.entries = data, entries
+}
+
 func (b *Buffer) reset() {
 	if cap(b.data) > maxReusedBufferBytes {
 		*b = Buffer{}

@@ -77,6 +77,8 @@ type Log struct {
 	confirmed hlc.Timestamp
 	// generation increases before blocks disappear by other means than a rise of RetainedAfter.
 	generation uint64
+	// lacksSpace is set if the last Update captured nothing because of Step.HasDiskSpace.
+	lacksSpace bool
 }
 
 // NewLog returns the unloaded log in store.
@@ -107,6 +109,7 @@ func (l *Log) publish(next state, isActive bool) {
 	defer l.mutex.Unlock()
 	if l.isActive && !isActive {
 		l.generation++
+		l.lacksSpace = false
 	}
 	l.state, l.isActive = next, isActive
 }
@@ -119,8 +122,12 @@ type Step struct {
 	// Through is at most DemandKnownThrough. No version can arrive at or below it.
 	Through          hlc.Timestamp
 	SecondaryIndexes IndexSet
-	// MaxBytes ends the step early.
-	MaxBytes int
+	// MaxBytes ends the step early, within a timestamp only if DividesCommits is set. A binary without
+	// clusterversion.Version6 cannot resume at every such position.
+	MaxBytes       int
+	DividesCommits bool
+	// HasDiskSpace, unless nil, must allow a step that reaches MaxBytes.
+	HasDiskSpace func() bool
 }
 
 // Update captures and trims changes. It returns the timestamp beyond which source must not flush (S33).
@@ -138,27 +145,60 @@ func (l *Log) Update(source Source, step Step) (flushLimit hlc.Timestamp, err er
 	} else if next.Captured.GetResolved() < step.Confirmed || step.Confirmed.Sub(next.RetainedAfter) >= trimInterval {
 		next.trimThrough(step.Confirmed, batch)
 	}
+	if err := l.commit(batch, next, step.Confirmed); err != nil {
+		return 0, err
+	}
+	err = l.capture(source, step)
+	return l.Captured.GetResolved(), err
+}
+
+func (l *Log) capture(source Source, step Step) (err error) {
+	batch, next, lacksSpace := l.store.NewBatch(), l.state, false
 	getMode := func(key []byte) Mode { return step.GetMode(key, step.SecondaryIndexes) }
-	for next.Captured.GetResolved() < step.Through && batch.CountBytes() < step.MaxBytes {
+	for next.Captured.GetResolved() < step.Through && !lacksSpace &&
+		(batch.CountBytes() < step.MaxBytes || next.Captured.NextKey != nil && !step.DividesCommits) {
+		batch.MaybeSpill(step.MaxBytes)
 		l.changes.reset()
 		if next.Captured, err = source.CaptureChanges(&l.changes, next.Captured, step.Through, getMode); err != nil {
-			return 0, err
+			return errors.Join(err, batch.Discard())
 		}
 		l.appendBlocks(&next, batch)
+		lacksSpace = batch.CountBytes() >= step.MaxBytes && step.HasDiskSpace != nil && !step.HasDiskSpace()
 	}
 	l.changes.reset()
+	if cap(l.block) > maxReusedBufferBytes {
+		l.block = nil
+	}
+	l.mutex.Lock()
+	l.lacksSpace = lacksSpace
+	l.mutex.Unlock()
+	if lacksSpace {
+		return batch.Discard()
+	}
+	return l.commit(batch, next, step.Confirmed)
+}
+
+// commit makes next the state of an active log. batch has the matching changes of its blocks.
+func (l *Log) commit(batch *storage.Batch, next state, confirmed hlc.Timestamp) error {
 	l.mutex.Lock()
 	needsWrite := !l.isActive || next.RetainedAfter != l.RetainedAfter || next.ByteCount != l.ByteCount
-	l.RetainedAfter, l.confirmed = next.RetainedAfter, step.Confirmed // A reader checks it after its scan.
+	l.RetainedAfter, l.confirmed = next.RetainedAfter, confirmed // A reader checks it after its scan.
 	l.mutex.Unlock()
 	if needsWrite {
 		batch.Put(stateKey, 0, codec.Append(nil, &next))
 		if err := batch.Commit(); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	l.publish(next, true)
-	return next.Captured.GetResolved(), nil
+	return nil
+}
+
+// LacksSpace reports whether the log, and with it the flush, waits for disk space or for the end of its feeds.
+func (l *Log) LacksSpace() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lacksSpace
 }
 
 func (s *state) trimThrough(confirmed hlc.Timestamp, batch *storage.Batch) {

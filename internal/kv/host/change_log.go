@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
@@ -52,7 +53,8 @@ func (h *Host) SetSecondaryIndexes(indexes changelog.IndexSet) { h.secondaryInde
 func (r *Replica) captureChanges(feeds FeedList, limit hlc.Timestamp) (flushLimit hlc.Timestamp, err error) {
 	step := changelog.Step{
 		DemandKnownThrough: feeds.KnownThrough, Through: mvcc.AlignFlushTimestamp(min(limit, feeds.KnownThrough)),
-		MaxBytes: maxCapturedBytes,
+		MaxBytes: maxCapturedBytes, DividesCommits: r.host.GetTopology().IsVersionActive(clusterversion.Version6),
+		HasDiskSpace: r.host.HasSpaceForRewrites,
 	}
 	// The replicas of a regional group in its home region are its present and future voters.
 	if home := r.state.Group.Partition.Home; home == clusterid.GlobalHome || home == r.host.Region {
@@ -94,14 +96,15 @@ func (h *Host) readChanges(request *changelog.ReadRequest) (response changelog.R
 }
 
 // CountRetainedBytes returns the size of the changes above confirmed in this node's logs of homes and of the global group.
-func (h *Host) CountRetainedBytes(confirmed hlc.Timestamp, homes changelog.HomeSet) (byteCount uint64) {
+// lacksSpace is set if one of those cannot store its next changes.
+func (h *Host) CountRetainedBytes(confirmed hlc.Timestamp, homes changelog.HomeSet) (byteCount uint64, lacksSpace bool) {
 	for _, r := range h.getReplicas() {
 		if home := r.state.Group.Partition.Home; home == clusterid.GlobalHome || homes.Contains(home) {
 			logBytes, _ := r.changes.CountBytesAfter(confirmed) // A read of the log reports an unreadable store.
-			byteCount += logBytes
+			byteCount, lacksSpace = byteCount+logBytes, lacksSpace || r.changes.LacksSpace()
 		}
 	}
-	return byteCount
+	return byteCount, lacksSpace
 }
 
 // RetainsChanges reports whether a feed may have yet to confirm a change of group, which must then not retire (S33).

@@ -49,7 +49,8 @@ type Config struct {
 	// OnStorageError reports data that cannot be read or written. Neither may block.
 	MergeTopology  func(...topology.Record)
 	OnStorageError func(error)
-	// HasSpaceForRewrites, unless nil, pauses the rewriting of bulk transactions while it returns false.
+	// HasSpaceForRewrites, unless nil, pauses the rewriting of bulk transactions, and large captures of changes, while
+	// it returns false.
 	HasSpaceForRewrites func() bool
 	// HasSpaceForStandbys, unless nil, pauses the standbys while it returns false.
 	HasSpaceForStandbys func() bool

@@ -58,12 +58,13 @@ type Fetched struct {
 	emptySince     hlc.Timestamp
 	emptySpanEpoch uint64
 	// epoch is zero unless the last Fetch succeeded.
-	epoch     uint64
-	isPinned  bool
-	pageBytes int
-	rowBytes  int
-	rows      []storedRow
-	pages     []storedPage
+	epoch      uint64
+	isPinned   bool
+	pageBytes  int
+	rowBytes   int
+	chunkBytes int
+	rows       []storedRow
+	pages      []storedPage
 	// pairs holds those of all pages.
 	pairs   []storedPair
 	chunks  map[chunkID]kvrow.Row
@@ -85,7 +86,7 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 
 // Reset discards the fetched rows, and keeps Memory.
 func (f *Fetched) Reset() {
-	f.epoch, f.isPinned, f.chunks, f.rowBytes, f.emptySince = 0, false, nil, 0, 0
+	f.epoch, f.isPinned, f.chunks, f.rowBytes, f.chunkBytes, f.emptySince = 0, false, nil, 0, 0, 0
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages = recycleSlice(f.pages, maxReusedRows)
 	f.pairs = recycleSlice(f.pairs, maxReusedRows)

@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"regionsql/internal/base/arena"
@@ -59,7 +61,8 @@ func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	return nil
 }
 
-// flushStep writes one atomic batch, which ends at through, at the first clear or overlay before it, or at the last ingested run.
+// flushStep writes one atomic batch, which ends at through, at the first overlay before it, or at the last ingested run.
+// The timestamp of a clear is a step of its own.
 func (t *Table) flushStep(through hlc.Timestamp) error {
 	earlierOverlays := t.listFlushedOverlays()
 	buckets, clears, overlays, ingested := t.takeFlushWork(through)
@@ -82,7 +85,13 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	batch, reader := t.store.NewBatch(), t.store.NewAscendingReader()
 	batch.SetFlushedThrough(through)
 	thresholds, commit := map[indexPrefix]hlc.Timestamp{}, batch.Commit
-	writeRows := func(rows []bucketEntry) error { return t.writeNetChanges(batch, reader, rows, through, thresholds) }
+	spillBytes := t.spillBytes
+	if len(clears) > 0 {
+		spillBytes = math.MaxInt // An ingestion deletes no span. The step has only the versions of one timestamp.
+	}
+	writeRows := func(rows []bucketEntry) error {
+		return t.writeNetChanges(batch, spillBytes, reader, rows, through, thresholds)
+	}
 	var err error
 	if len(ingested) == 0 {
 		err = writeRows(rows)
@@ -100,6 +109,8 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 		batch.DeleteSpan(span)
 		thresholds[indexPrefix(span.Start)] = through
 	}
+	// The descriptors follow all rows in key order, as a spilled batch requires.
+	slices.SortFunc(overlays, func(a, b *overlay) int { return bytes.Compare(a.run.GetDescriptorKey(), b.run.GetDescriptorKey()) })
 	for _, o := range overlays {
 		o.writeDescriptor(batch)
 		thresholds[indexPrefix(o.span.Start)] = through
@@ -160,7 +171,8 @@ func (t *Table) isFlushedChunk(row bucketEntry) bool {
 
 // writeNetChanges adds one change for each of the sorted rows to batch, and raises thresholds to the newest timestamp in each index.
 func (t *Table) writeNetChanges(
-	batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp, thresholds map[indexPrefix]hlc.Timestamp,
+	batch *storage.Batch, spillBytes int, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp,
+	thresholds map[indexPrefix]hlc.Timestamp,
 ) error {
 	var scratch arena.Arena[byte]
 	changes := make([]flushedChange, 0, flushChunkSize)
@@ -180,6 +192,7 @@ func (t *Table) writeNetChanges(
 			if err := change.writeTo(batch, reader); err != nil {
 				return err
 			}
+			batch.MaybeSpill(spillBytes)
 			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
 		}
 		changes = changes[:0]
@@ -215,6 +228,11 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kvkey.Span, overlays, ingested []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, o := range t.overlays {
+		if o.isClear() && o.timestamp <= through && o.timestamp-1 > t.flushed {
+			through = o.timestamp - 1
+		}
+	}
 	if ingested = t.selectIngestedRuns(through); len(ingested) > 0 {
 		through = ingested[len(ingested)-1].timestamp
 	}

@@ -56,6 +56,9 @@ func TestS15IngestedRunsMatchTheModel(t *testing.T) {
 				table.Install(log[len(log)-1].writes, now, now)
 			}
 			flushed, table.minIngestedRunBytes = max(flushed, log[max(len(log)-1-random.IntN(2), 0)].timestamp), 1+random.IntN(30)
+			if seed%4 == 3 {
+				table.spillBytes = 50
+			}
 			pins = append(pins[max(len(pins)-1, 0):], flushed)
 			ingestionCount += min(len(table.selectIngestedRuns(flushed)), 1)
 			testutil.RequireNoError(t, table.Flush(flushed, pins))

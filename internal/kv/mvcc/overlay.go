@@ -179,6 +179,7 @@ func (t *Table) fetchChunksOfSpan(fetched *Fetched, overlays *overlaySet, span k
 				fetched.chunks = map[chunkID]kvrow.Row{}
 			}
 			fetched.chunks[chunkID{o, index}] = chunk
+			fetched.chunkBytes += len(chunk)
 		}
 	}
 	return nil

@@ -133,7 +133,9 @@ func TestS15FlushesPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
 	for seed := range uint64(60) {
 		random, table := rand.New(rand.NewPCG(seed, 0)), openTable(t)
 		expected, replay := generateLog(random, end)
-		replay(table)
+		if replay(table); seed%4 == 3 {
+			table.spillBytes = 50
+		}
 		var pins []hlc.Timestamp
 		for flushed := bucketWidth; flushed < end; flushed += bucketWidth * hlc.Timestamp(1+random.IntN(2)) {
 			pins = append(pins[max(len(pins)-2, 0):], flushed)

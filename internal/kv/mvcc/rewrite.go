@@ -27,7 +27,7 @@ import (
 // ingested rows outlived the deletion of both chunks. Then both are applied again, in order.
 
 const (
-	// A storage batch holds the rows of at most maxBatchChunks, and ends once it has maxBatchBytes.
+	// A storage batch holds the rows of at most maxBatchChunks, and ends after the chunk with which it has maxBatchBytes.
 	maxBatchChunks = 4096
 	maxBatchBytes  = 8 << 20
 	// minIngestedBytes is the size from which a background batch is ingested as a table.
@@ -274,6 +274,7 @@ func (t *Table) applyChunk(id chunkID, chunk []byte, batch *storage.Batch) (err 
 		} else {
 			batch.Delete(reader.Key)
 		}
+		batch.MaybeSpill(t.spillBytes)
 		hasChange = reader.Next()
 	}
 	for hasChange && reader.ReplacesRow() {

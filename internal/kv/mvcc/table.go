@@ -32,8 +32,10 @@ type Table struct {
 
 	mutex *latch.Latch
 	store *storage.GroupStore
-	// minIngestedRunBytes is positive. Tests lower it.
+	// minIngestedRunBytes is positive. Tests lower it and the next two.
 	minIngestedRunBytes int
+	// A small change of a wide row takes the whole row in a batch or a capture, so only these bound their memory.
+	spillBytes, maxCapturedBytes int
 
 	// slab holds the histories and all that they own. No method returns memory of it.
 	slab          arena.Slab
@@ -66,7 +68,10 @@ type Table struct {
 
 // NewTable returns an empty table over store. Call Reset before any other method.
 func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
-	return &Table{mutex: mutex, store: store, minIngestedRunBytes: defaultMinIngestedRunBytes}
+	return &Table{
+		mutex: mutex, store: store, minIngestedRunBytes: defaultMinIngestedRunBytes,
+		spillBytes: storage.DefaultSpillBytes, maxCapturedBytes: defaultMaxCapturedBytes,
+	}
 }
 
 // Reset discards everything in memory. Storage is complete through flushed.

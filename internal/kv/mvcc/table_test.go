@@ -103,7 +103,9 @@ func TestTableMatchesModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store := engine.Group(clusterid.GroupID(seed + 2))
 		table := NewTable(store, new(latch.Latch))
-		table.Reset(0)
+		if table.Reset(0); seed%4 == 3 {
+			table.spillBytes = 50
+		}
 		install := func(writes model) {
 			for _, index := range random.Perm(len(writes)) {
 				table.Install([]protocol.Write{writes[index].Write}, writes[index].timestamp, writes[index].timestamp)
