@@ -3,11 +3,14 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
@@ -105,11 +108,24 @@ func (o *locationOptions) sendRequest(command *cobra.Command, databaseURL, mainU
 	if err != nil {
 		return err
 	}
+	// After an interruption or a lost connection, pgconn dials again to cancel the statement, which would cancel its job.
+	var isConnected atomic.Bool
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isConnected.Load() {
+			return nil, net.ErrClosed
+		}
+		return dial(ctx, network, address)
+	}
 	connection, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
+	isConnected.Store(true)
+	defer func() {
+		connection.Close(ctx)
+		<-connection.CleanupDone()
+	}()
 	if err = connection.Exec(ctx, backupSettings).Close(); err == nil {
 		_, err = connection.CopyFrom(ctx, bytes.NewReader(encoded), "COPY regionsql.backup_request FROM STDIN")
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -70,4 +72,28 @@ func TestCommandsUseADirectory(t *testing.T) {
 	expectCommandError(t, "backup --encryption-key-file key plain", "need a LOCATION")
 	expectCommandError(t, "restore --table items plain", "need a LOCATION")
 	expectCommandError(t, "restore --verify-only --encryption-key-file short file:///absent", "64 hexadecimal digits")
+}
+
+// cancelingWriter interrupts a command at its first output.
+type cancelingWriter struct{ cancel context.CancelFunc }
+
+func (w cancelingWriter) Write(data []byte) (int, error) {
+	w.cancel()
+	return len(data), nil
+}
+
+func TestInterruptedCommandLeavesItsJobRunning(t *testing.T) {
+	url, connection := startSingleNode(t)
+	servertest.Execute(t, connection, "CREATE TABLE items AS SELECT generate_series(1, 100000) AS id")
+	location := "file://" + t.TempDir()
+	executeCommandLine(t, "backup --url "+url+" "+location)
+	ctx, cancel := context.WithCancel(t.Context())
+	root := newRootCommand()
+	root.SetArgs([]string{"restore", "--url", url, "--database", "defaultdb", "--into", "copy", location})
+	root.SetOut(cancelingWriter{cancel})
+	root.SetErr(io.Discard)
+	t.Log(root.ExecuteContext(ctx)) // The job may end before the command notices.
+	const fromRestore = " FROM regionsql.jobs WHERE kind = 'restore'"
+	servertest.WaitUntilTrue(t, connection, 2*time.Minute, "SELECT state IN ('succeeded', 'cancelled', 'failed')"+fromRestore)
+	servertest.WaitUntilTrue(t, connection, 0, "SELECT state = 'succeeded'"+fromRestore)
 }

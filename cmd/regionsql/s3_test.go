@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/objectstore"
+	"regionsql/internal/objectstore/objectstoretest"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -53,11 +55,15 @@ func startMinIO(t *testing.T) {
 func TestCommandsUseAnS3Server(t *testing.T) {
 	startMinIO(t)
 	checkLocationCommands(t, "s3://backups/shop")
+	store, err := objectstore.Open(addDefaultParameters("s3://backups/conditional"),
+		objectstore.Credentials{AccessKeyID: testAccessKeyID, SecretAccessKey: testSecretKey})
+	testutil.RequireNoError(t, err)
+	objectstoretest.CheckConditionalWrites(t, store)
 
 	url, _ := startSingleNode(t)
 	expectCommandError(t, "backup s3://absent/shop --url "+url, "NoSuchBucket")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret-key")
-	_, err := executeCommand(t.Context(), "backup", "s3://backups/other", "--url", url)
+	_, err = executeCommand(t.Context(), "backup", "s3://backups/other", "--url", url)
 	if err == nil || !strings.Contains(err.Error(), "SignatureDoesNotMatch") || strings.Contains(err.Error(), "-key") {
 		t.Errorf("a backup with a wrong secret returned %v, expected SignatureDoesNotMatch and no credential", err)
 	}

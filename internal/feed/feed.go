@@ -15,6 +15,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
@@ -36,6 +37,8 @@ type Feed struct {
 	QuotaBytes uint64 `json:",omitempty"`
 	// Confirmed is the timestamp through which the consumer needs no change.
 	Confirmed hlc.Timestamp
+	// Begun bounds the changes that the archive may have stored. An older copy of the cluster has a lower value.
+	Begun hlc.Timestamp `json:",omitzero" version:"6"`
 	// InvalidReason is set once the feed retains nothing.
 	InvalidReason string `json:",omitempty"`
 	// Slot is the state of a replication slot. It is empty for other feeds.
@@ -149,7 +152,13 @@ func (s *Service) Create(ctx context.Context, created Feed) (start hlc.Timestamp
 
 // Confirm releases the changes at or below timestamp. It returns a *GapError if the feed is absent or invalid.
 func (s *Service) Confirm(ctx context.Context, name string, timestamp hlc.Timestamp) error {
-	return s.Update(ctx, name, func(current *Feed) (*Feed, error) {
+	_, err := s.ConfirmAndBegin(ctx, name, timestamp, 0)
+	return err
+}
+
+// ConfirmAndBegin is Confirm that also raises Feed.Begun to begun, if the cluster version allows. It returns that field.
+func (s *Service) ConfirmAndBegin(ctx context.Context, name string, timestamp, begun hlc.Timestamp) (stored hlc.Timestamp, err error) {
+	err = s.Update(ctx, name, func(current *Feed) (*Feed, error) {
 		switch {
 		case current == nil:
 			return nil, &GapError{Reason: "the feed has been dropped"}
@@ -157,8 +166,13 @@ func (s *Service) Confirm(ctx context.Context, name string, timestamp hlc.Timest
 			return nil, &GapError{Reason: current.InvalidReason}
 		}
 		current.Confirmed = max(current.Confirmed, timestamp)
+		if s.Host.GetTopology().IsVersionActive(clusterversion.Version6) {
+			current.Begun = max(current.Begun, begun)
+		}
+		stored = current.Begun
 		return current, nil
 	})
+	return stored, err
 }
 
 // Drop deletes the feed name, if it exists.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net"
@@ -100,8 +102,10 @@ func (b *bucket) convertError(ctx context.Context, action, name string, err erro
 	} else if refusal, isAnswered := errors.AsType[smithy.APIError](err); isAnswered {
 		response, _ := errors.AsType[*smithyhttp.ResponseError](err)
 		switch reason = refusal.ErrorCode(); {
-		case reason == "NoSuchKey":
+		case reason == "NoSuchKey" || reason == "NotFound": // The answer to HEAD has no code of its own.
 			return newNotFoundError(b, name)
+		case reason == "PreconditionFailed" || reason == "ConditionalRequestConflict":
+			return newConflictError(b, name)
 		case response == nil || response.HTTPStatusCode() >= http.StatusInternalServerError:
 		case response.HTTPStatusCode() != http.StatusTooManyRequests && reason != "RequestTimeout":
 			code = pgerrcode.IOError
@@ -111,26 +115,55 @@ func (b *bucket) convertError(ctx context.Context, action, name string, err erro
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.getKey(name), Body: bytes.NewReader(data)})
+	return b.putObject(ctx, name, data, s3.PutObjectInput{})
+}
+
+func (b *bucket) PutIfEqual(ctx context.Context, name string, expected, data []byte) error {
+	if expected == nil {
+		return b.putObject(ctx, name, data, s3.PutObjectInput{IfNoneMatch: new("*")})
+	}
+	actual, entityTag, err := b.getObject(ctx, name)
+	if err := checkEqual(b, name, expected, actual, err); err != nil {
+		return err
+	}
+	return b.putObject(ctx, name, data, s3.PutObjectInput{IfMatch: entityTag})
+}
+
+// putObject completes input. A bucket with a default retention of Object Lock requires Content-MD5.
+func (b *bucket) putObject(ctx context.Context, name string, data []byte, input s3.PutObjectInput) error {
+	digest := md5.Sum(data)
+	input.Bucket, input.Key, input.Body = &b.name, b.getKey(name), bytes.NewReader(data)
+	input.ContentMD5 = new(base64.StdEncoding.EncodeToString(digest[:]))
+	_, err := b.client.PutObject(ctx, &input)
 	return b.convertError(ctx, "write", name, err)
 }
 
-// Get repeats a transfer that ends within the body. The SDK retries only failures up to the response's header.
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	data, _, err := b.getObject(ctx, name)
+	return data, err
+}
+
+// getObject repeats a transfer that ends within the body. The SDK retries only failures up to the response's header.
+func (b *bucket) getObject(ctx context.Context, name string) (_ []byte, entityTag *string, _ error) {
 	for attempt := 1; ; attempt++ {
 		object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)})
 		if err != nil {
-			return nil, b.convertError(ctx, "read", name, err)
+			return nil, nil, b.convertError(ctx, "read", name, err)
 		}
 		data := bytes.NewBuffer(make([]byte, 0, min(max(aws.ToInt64(object.ContentLength), 0), MaxObjectBytes)+bytes.MinRead))
 		_, err = data.ReadFrom(io.LimitReader(object.Body, MaxObjectBytes+1))
 		object.Body.Close()
 		if data.Len() > MaxObjectBytes {
-			return nil, newSizeError(b, name)
+			return nil, nil, newSizeError(b, name)
 		} else if err == nil || attempt == maxTransferAttempts {
-			return data.Bytes(), b.convertError(ctx, "read", name, err)
+			return data.Bytes(), object.ETag, b.convertError(ctx, "read", name, err)
 		}
 	}
+}
+
+func (b *bucket) CheckExists(ctx context.Context, name string) error {
+	_, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+	return b.convertError(ctx, "read", name, err)
 }
 
 func (b *bucket) List(ctx context.Context, directory string) (names []string, err error) {

@@ -50,6 +50,53 @@ func (d directory) Put(_ context.Context, name string, data []byte) error {
 	return d.convertError("write", name, err)
 }
 
+// PutIfEqual takes no lock, which a paused process would keep. Each writer creates its temporary file, deletes those of
+// all others, and only then compares. So of two concurrent writers, one either cannot rename its file or sees the other's.
+func (d directory) PutIfEqual(ctx context.Context, name string, expected, data []byte) error {
+	path := d.getPath(name)
+	parent := filepath.Dir(path)
+	if expected == nil {
+		if err := createDirectory(parent); err != nil {
+			return d.convertError("write", name, err)
+		}
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(parent), renameio.WithPermissions(0o600))
+	if err != nil {
+		return d.convertError("write", name, err)
+	}
+	defer file.Cleanup()
+	if _, err = file.Write(data); err == nil {
+		err = removeOtherTemporaryFiles(path, file.Name())
+	}
+	if err != nil {
+		return d.convertError("write", name, err)
+	}
+	actual, err := d.Get(ctx, name)
+	if err := checkEqual(d, name, expected, actual, err); err != nil {
+		return err
+	}
+	if err = file.CloseAtomicallyReplace(); errors.Is(err, fs.ErrNotExist) {
+		return newConflictError(d, name)
+	} else if err == nil {
+		err = syncDirectory(parent)
+	}
+	return d.convertError("write", name, err)
+}
+
+// removeOtherTemporaryFiles deletes the files that renameio has created for path, except keptPath.
+func removeOtherTemporaryFiles(path, keptPath string) error {
+	parent := filepath.Dir(path)
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		if other := filepath.Join(parent, entry.Name()); other != keptPath && strings.HasPrefix(entry.Name(), "."+filepath.Base(path)) {
+			if err := os.Remove(other); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return err
+}
+
 // createDirectory is a durable os.MkdirAll.
 func createDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -90,6 +137,14 @@ func (d directory) Get(_ context.Context, name string) ([]byte, error) {
 	data := make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, d.convertError("read", name, err)
+}
+
+func (d directory) CheckExists(_ context.Context, name string) error {
+	_, err := os.Stat(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return newNotFoundError(d, name)
+	}
+	return d.convertError("read", name, err)
 }
 
 func (d directory) List(_ context.Context, below string) (names []string, err error) {

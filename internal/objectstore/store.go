@@ -4,11 +4,13 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"net/url"
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
@@ -22,8 +24,13 @@ const MaxObjectBytes = 1 << 30
 type Store interface {
 	// Put replaces the object atomically and durably.
 	Put(ctx context.Context, name string, data []byte) error
+	// PutIfEqual is Put if the object has the contents expected, or does not exist and expected is nil. Otherwise it fails
+	// like Get or with 40001, which a concurrent call can cause too. No error proves that data was not stored.
+	PutIfEqual(ctx context.Context, name string, expected, data []byte) error
 	// Get fails with 58P01 if the object does not exist.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// CheckExists returns the error of Get, without reading the object.
+	CheckExists(ctx context.Context, name string) error
 	// List returns the sorted names of the objects below directory, which ends with a slash.
 	List(ctx context.Context, directory string) ([]string, error)
 	// Delete succeeds if the object does not exist.
@@ -47,6 +54,8 @@ func Open(location string, credentials Credentials) (Store, error) {
 	switch {
 	case err != nil:
 		return nil, newLocationError("it is not a URL")
+	case !utf8.ValidString(parsed.Host + parsed.Path):
+		return nil, newLocationError("it is not valid UTF-8")
 	case parsed.User != nil:
 		return nil, newLocationError("it must not contain credentials")
 	case parsed.Fragment != "" || slices.Contains(strings.Split(parsed.Path, "/"), ".."):
@@ -70,4 +79,19 @@ func newNotFoundError(store Store, name string) error {
 
 func newSizeError(store Store, name string) error {
 	return pgerror.New(pgerrcode.ProgramLimitExceeded, "%s exceeds %d bytes", store.FormatURL(name), MaxObjectBytes)
+}
+
+func newConflictError(store Store, name string) error {
+	return pgerror.New(pgerrcode.SerializationFailure, "%s was changed by another writer", store.FormatURL(name))
+}
+
+// checkEqual evaluates the condition of PutIfEqual on the results of a Get.
+func checkEqual(store Store, name string, expected, actual []byte, err error) error {
+	switch {
+	case expected == nil && IsNotFound(err):
+		return nil
+	case err == nil && (expected == nil || !bytes.Equal(actual, expected)):
+		return newConflictError(store, name)
+	}
+	return err
 }

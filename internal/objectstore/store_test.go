@@ -16,7 +16,7 @@ func TestInvalidLocationsAreRefusedWithoutBeingQuoted(t *testing.T) {
 	for _, location := range []string{
 		"file://hunter2", "file:hunter2", "file:///a/../hunter2", "file:///a?hunter2", "gs://hunter2", "s3:///hunter2", "s3://b/hunter2",
 		"s3://id:hunter2@b/p?region=r", "s3://id:hunter2/x@b/p?region=r", "s3://b/p?region=r&AWS_SECRET_ACCESS_KEY=hunter2", "s3://b/%hunter2",
-		"s3://b/p?endpoint=http://id:hunter2@127.0.0.1", "s3://b/p?endpoint=hunter2", "s3://b/p?region=r#hunter2",
+		"s3://b/p?endpoint=http://id:hunter2@127.0.0.1", "s3://b/p?endpoint=hunter2", "s3://b/p?region=r#hunter2", "file:///hunter2%ff",
 	} {
 		if _, err := Open(location, testCredentials); pgerror.GetCode(err) != "22023" || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("Open(%q) returned %v, expected 22023 without the location", location, err)
@@ -81,5 +81,21 @@ func TestBucketRepeatsATransferThatEndsWithinTheBody(t *testing.T) {
 	}
 	if data, err := store.Get(t.Context(), "object"); string(data) != "whole" || err != nil {
 		t.Errorf("Get returned %q and %v, expected \"whole\"", data, err)
+	}
+}
+
+func TestBucketSendsTheDigestThatObjectLockRequires(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if digest := request.Header.Get("Content-MD5"); digest != "kAFQmDzST7DWlj99KOF/cg==" {
+			t.Errorf("Content-MD5 is %q, expected that of \"abc\"", digest)
+		}
+	}))
+	defer server.Close()
+	store, err := Open("s3://b/p?endpoint="+server.URL, testCredentials)
+	if err == nil {
+		err = store.Put(t.Context(), "object", []byte("abc"))
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

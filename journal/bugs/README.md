@@ -438,3 +438,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A spilled composite value could not be read](spilled-composite-value.md) | A file's reader has the field lists of its writer |
 | [A grouped view over a table and its parent broke pg_dump](grouped-view-over-parent.md) | The trial catalog keeps the key as a unique index |
 | [One update of wide rows exhausted every voter, again at each restart](wide-rows-exhaust-voters.md) | Batches spill to ingested tables, and captures are bounded in bytes |
+| [Backups and archives destroyed each other, or hid a gap](backups-share-a-location.md) | Conditional writes; an archive deletes only its own chains, and notices an older copy of its cluster |

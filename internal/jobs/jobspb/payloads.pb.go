@@ -1140,7 +1140,9 @@ type ArchiveIndex struct {
 	Cluster         string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	SeparateRegions []string               `protobuf:"bytes,2,rep,name=separate_regions,json=separateRegions,proto3" json:"separate_regions,omitempty"`
 	// chains is ordered by start.
-	Chains        []*Chain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
+	Chains []*Chain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
+	// expired_chains has the starts of the chains that were removed. The files of any other chain are another archive's.
+	ExpiredChains []int64 `protobuf:"varint,4,rep,packed,name=expired_chains,json=expiredChains,proto3" json:"expired_chains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1198,13 @@ func (x *ArchiveIndex) GetChains() []*Chain {
 	return nil
 }
 
+func (x *ArchiveIndex) GetExpiredChains() []int64 {
+	if x != nil {
+		return x.ExpiredChains
+	}
+	return nil
+}
+
 // Chain is a period of an archive without a gap. It can be restored from the snapshot of its first base through through.
 type Chain struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1213,9 @@ type Chain struct {
 	Streams []*ChangeStream        `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	Bases   []*Base                `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
 	// gap_reason says why the chain does not continue the previous one.
-	GapReason     string `protobuf:"bytes,5,opt,name=gap_reason,json=gapReason,proto3" json:"gap_reason,omitempty"`
+	GapReason string `protobuf:"bytes,5,opt,name=gap_reason,json=gapReason,proto3" json:"gap_reason,omitempty"`
+	// begun_through, unless 0, bounds the changes in the chain's files, also in those of an incomplete round.
+	BegunThrough  int64 `protobuf:"varint,6,opt,name=begun_through,json=begunThrough,proto3" json:"begun_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1285,13 @@ func (x *Chain) GetGapReason() string {
 	return ""
 }
 
+func (x *Chain) GetBegunThrough() int64 {
+	if x != nil {
+		return x.BegunThrough
+	}
+	return 0
+}
+
 // Base is a complete base backup.
 type Base struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1329,13 +1347,15 @@ func (x *Base) GetSnapshot() int64 {
 
 // ChangeStream is the changes of one shard of the keys of one home, above start and through end unless that is 0.
 type ChangeStream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Start         int64                  `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Home       uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Region     string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Shard      uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Start      int64                  `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
+	End        int64                  `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	// files_through, unless 0, is at most end. The stream has no change above it, and needs no file there.
+	FilesThrough  int64 `protobuf:"varint,7,opt,name=files_through,json=filesThrough,proto3" json:"files_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1428,13 @@ func (x *ChangeStream) GetStart() int64 {
 func (x *ChangeStream) GetEnd() int64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *ChangeStream) GetFilesThrough() int64 {
+	if x != nil {
+		return x.FilesThrough
 	}
 	return 0
 }
@@ -1829,21 +1856,23 @@ const file_payloads_proto_rawDesc = "" +
 	"chainStart\x12*\n" +
 	"\x11global_fence_time\x18\x05 \x01(\x03R\x0fglobalFenceTime\x12\x1d\n" +
 	"\n" +
-	"gap_reason\x18\x06 \x01(\tR\tgapReason\"\x82\x01\n" +
+	"gap_reason\x18\x06 \x01(\tR\tgapReason\"\xa9\x01\n" +
 	"\fArchiveIndex\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12)\n" +
 	"\x10separate_regions\x18\x02 \x03(\tR\x0fseparateRegions\x12-\n" +
-	"\x06chains\x18\x03 \x03(\v2\x15.regionsql.jobs.ChainR\x06chains\"\xba\x01\n" +
+	"\x06chains\x18\x03 \x03(\v2\x15.regionsql.jobs.ChainR\x06chains\x12%\n" +
+	"\x0eexpired_chains\x18\x04 \x03(\x03R\rexpiredChains\"\xdf\x01\n" +
 	"\x05Chain\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x126\n" +
 	"\astreams\x18\x03 \x03(\v2\x1c.regionsql.jobs.ChangeStreamR\astreams\x12*\n" +
 	"\x05bases\x18\x04 \x03(\v2\x14.regionsql.jobs.BaseR\x05bases\x12\x1d\n" +
 	"\n" +
-	"gap_reason\x18\x05 \x01(\tR\tgapReason\":\n" +
+	"gap_reason\x18\x05 \x01(\tR\tgapReason\x12#\n" +
+	"\rbegun_through\x18\x06 \x01(\x03R\fbegunThrough\":\n" +
 	"\x04Base\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x03R\bsnapshot\"\x99\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\x03R\bsnapshot\"\xbe\x01\n" +
 	"\fChangeStream\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -1851,7 +1880,8 @@ const file_payloads_proto_rawDesc = "" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\x03R\x03end\"\x95\x01\n" +
+	"\x03end\x18\x06 \x01(\x03R\x03end\x12#\n" +
+	"\rfiles_through\x18\a \x01(\x03R\ffilesThrough\"\x95\x01\n" +
 	"\fStreamPeriod\x12\x1f\n" +
 	"\vchain_start\x18\x01 \x01(\x03R\n" +
 	"chainStart\x124\n" +

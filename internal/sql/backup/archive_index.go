@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -33,22 +34,35 @@ func getBaseDirectory(chainStart int64, number uint32) string {
 
 func formatTimestamp(timestamp int64) string { return formatTime(hlc.Timestamp(timestamp).Time()) }
 
-func (l *location) readArchiveIndex(ctx context.Context) (*jobspb.ArchiveIndex, error) {
-	payload, err := l.readFile(ctx, mainLocation, archiveIndexName)
-	if err != nil {
-		return nil, err
-	}
-	index := new(jobspb.ArchiveIndex)
-	if proto.Unmarshal(payload, index) != nil {
-		return nil, l.newCorruptionError(mainLocation, archiveIndexName, "is malformed")
-	}
-	return index, nil
+// storedIndex is an index with the file from which it was read.
+type storedIndex struct {
+	*jobspb.ArchiveIndex
+	// object is nil if there was no file.
+	object []byte
 }
 
-func (l *location) writeArchiveIndex(ctx context.Context, index *jobspb.ArchiveIndex) error {
-	payload, err := proto.Marshal(index)
-	if err == nil {
-		_, err = l.writeFile(ctx, mainLocation, archiveIndexName, payload)
+func (l *location) readArchiveIndex(ctx context.Context) (index storedIndex, err error) {
+	object, err := l.getStore(mainLocation).Get(ctx, archiveIndexName)
+	if err != nil {
+		return index, err
+	}
+	index = storedIndex{new(jobspb.ArchiveIndex), bytes.Clone(object)}
+	payload, err := l.decodeObject(mainLocation, archiveIndexName, object)
+	if err == nil && proto.Unmarshal(payload, index.ArchiveIndex) != nil {
+		err = l.newCorruptionError(mainLocation, archiveIndexName, "is malformed")
+	}
+	return index, err
+}
+
+// writeArchiveIndex fails if another writer has changed the file, so a replaced coordinator or another cluster undoes nothing.
+func (l *location) writeArchiveIndex(ctx context.Context, index *storedIndex) error {
+	payload, err := proto.Marshal(index.ArchiveIndex)
+	if err != nil {
+		return err
+	}
+	object := l.encodeObject(archiveIndexName, payload)
+	if err = l.getStore(mainLocation).PutIfEqual(ctx, archiveIndexName, index.object, object); err == nil {
+		index.object = object
 	}
 	return err
 }
@@ -89,7 +103,7 @@ func DescribeArchive(ctx context.Context, description *jobspb.Location, report f
 	}
 	index, err := l.readArchiveIndex(ctx)
 	if err == nil {
-		report(strings.Join(describePeriods(index), "\n"))
+		report(strings.Join(describePeriods(index.ArchiveIndex), "\n"))
 	}
 	return err
 }
@@ -103,7 +117,7 @@ func removeExpired(index *jobspb.ArchiveIndex, retention time.Duration) (isChang
 	}
 	oldest := last.Through - int64(retention)
 	for ; index.Chains[0].Through < oldest; isChanged = true {
-		index.Chains = index.Chains[1:]
+		index.Chains, index.ExpiredChains = index.Chains[1:], append(index.ExpiredChains, index.Chains[0].Start)
 	}
 	for first := index.Chains[0]; len(first.Bases) > 1 && first.Bases[1].Snapshot <= oldest; isChanged = true {
 		first.Bases = first.Bases[1:]
@@ -111,13 +125,16 @@ func removeExpired(index *jobspb.ArchiveIndex, retention time.Duration) (isChang
 	return isChanged
 }
 
-// isExpired reports whether the file name precedes all that first, the oldest chain, needs.
-func isExpired(first *jobspb.Chain, name string) bool {
+// isExpired reports whether the file name is of a chain of this archive, and precedes all that its oldest chain needs.
+func isExpired(index *jobspb.ArchiveIndex, name string) bool {
+	first := index.Chains[0]
 	var chainStart, number, ignored, through int64
 	if _, err := fmt.Sscanf(name, "bases/%d/%d/", &chainStart, &number); err == nil {
-		return chainStart < first.Start || chainStart == first.Start && len(first.Bases) > 0 && number < int64(first.Bases[0].Number)
+		return slices.Contains(index.ExpiredChains, chainStart) ||
+			chainStart == first.Start && len(first.Bases) > 0 && number < int64(first.Bases[0].Number)
 	} else if _, err := fmt.Sscanf(name, "changes/%d/%d-%d/%d-%d", &chainStart, &ignored, &ignored, &ignored, &through); err == nil {
-		return chainStart < first.Start || chainStart == first.Start && len(first.Bases) > 0 && through <= first.Bases[0].Snapshot
+		return slices.Contains(index.ExpiredChains, chainStart) ||
+			chainStart == first.Start && len(first.Bases) > 0 && through <= first.Bases[0].Snapshot
 	}
 	return false
 }
@@ -136,7 +153,7 @@ func (l *location) deleteExpiredFiles(ctx context.Context, region string) error 
 		deletions, ctx := errgroup.WithContext(ctx)
 		deletions.SetLimit(maxConcurrentRequests)
 		for _, name := range names {
-			if isExpired(index.Chains[0], name) && ctx.Err() == nil {
+			if isExpired(index.ArchiveIndex, name) && ctx.Err() == nil {
 				deletions.Go(func() error { return store.Delete(ctx, name) })
 			}
 		}

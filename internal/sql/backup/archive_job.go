@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -45,14 +46,17 @@ var (
 	baseJobID    = jobs.DeriveID(archiveKind, backupKind)
 )
 
-// archiver is the coordinator of an archive. In each round, it has every stream write its changes through one timestamp,
-// records that in the index, and then lets the feed discard them.
+// archiver is the coordinator of an archive. In each round, it has every stream write its changes through one timestamp, and
+// records that in the index. The next round lets the feed discard them.
+//
+// The cluster commits the end of a round first, and the index has it before any file does. So a cluster that has a lower one
+// than the index was started from an older copy, and the files may have commits that it lacks.
 type archiver struct {
 	*Service
 	*location
 	job     *jobs.Execution
 	payload *jobspb.Archive
-	index   *jobspb.ArchiveIndex
+	index   storedIndex
 	// chain is the last of index.
 	chain         *jobspb.Chain
 	baseStartedAt time.Time
@@ -120,6 +124,11 @@ func (a *archiver) runChain(ctx context.Context) (err error) {
 	if a.chain = a.index.Chains[len(a.index.Chains)-1]; a.chain.Start != a.payload.ChainStart {
 		return pgerror.New(gapCode, "the cluster has lost the state of the archive")
 	}
+	if begun, err := a.Feeds.ConfirmAndBegin(ctx, a.payload.FeedName, 0, 0); err != nil {
+		return err
+	} else if int64(begun) < a.chain.BegunThrough {
+		return cmp.Or[error](a.checkGlobalFence(), pgerror.New(gapCode, "the cluster was started from an older copy of its disks"))
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	expiries := make(chan map[string]clusterid.RegionID, 1)
 	tasks.Go(func() error { return a.deleteExpired(ctx, expiries) })
@@ -128,9 +137,8 @@ func (a *archiver) runChain(ctx context.Context) (err error) {
 		for hasExpired := true; ; hasExpired = false {
 			a.writeRound(ctx)
 			a.maybeAdvanceBase(ctx)
-			hasExpired = removeExpired(a.index, time.Duration(a.payload.Settings.RetentionNanoseconds)) || hasExpired
-			pgerror.Raise(a.writeArchiveIndex(ctx, a.index))
-			pgerror.Raise(a.Feeds.Confirm(ctx, a.payload.FeedName, hlc.Timestamp(a.chain.Through)))
+			hasExpired = removeExpired(a.index.ArchiveIndex, time.Duration(a.payload.Settings.RetentionNanoseconds)) || hasExpired
+			pgerror.Raise(a.writeArchiveIndex(ctx, &a.index))
 			if hasExpired && len(expiries) == 0 {
 				expiries <- a.listStoreHomes()
 			}
@@ -173,10 +181,12 @@ func (a *archiver) writeRound(ctx context.Context) {
 	if through <= a.chain.Through {
 		return
 	}
+	a.chain.BegunThrough = int64(pgerror.Must(a.Feeds.ConfirmAndBegin(ctx, a.payload.FeedName, hlc.Timestamp(a.chain.Through), hlc.Timestamp(through))))
 	a.updateStreams(ctx)
+	pgerror.Raise(a.writeArchiveIndex(ctx, &a.index))
 	calls, callContext := errgroup.WithContext(ctx)
 	for _, stream := range a.chain.Streams {
-		if stream.End == 0 || stream.End > a.chain.Through {
+		if a.isDue(stream) {
 			period := &jobspb.StreamPeriod{ChainStart: a.chain.Start, Stream: stream, After: a.chain.Through, Through: through}
 			calls.Go(func() error {
 				call := &jobspb.ArchiveCall{Task: &jobspb.ArchiveCall_WriteChanges{WriteChanges: period}}
@@ -185,11 +195,16 @@ func (a *archiver) writeRound(ctx context.Context) {
 		}
 	}
 	pgerror.Raise(calls.Wait())
-	// The archive may have global commits that such a recovery has lost.
-	if a.getGlobalFenceTime() != a.payload.GlobalFenceTime {
-		fail(gapCode, "the global group was recovered")
-	}
+	pgerror.Raise(a.checkGlobalFence())
 	a.chain.Through = through
+}
+
+// checkGlobalFence ends the chain at a recovery of the global group, which may have lost commits that the archive has.
+func (a *archiver) checkGlobalFence() error {
+	if a.getGlobalFenceTime() != a.payload.GlobalFenceTime {
+		return pgerror.New(gapCode, "the global group was recovered")
+	}
+	return nil
 }
 
 // updateStreams reads the schema after the end of the round was chosen, so it has each region with a row by then.
@@ -211,9 +226,26 @@ func (a *archiver) updateStreams(ctx context.Context) {
 		}
 	}
 	for _, stream := range a.chain.Streams {
-		if stream.Home != uint32(clusterid.GlobalHome) && regions[stream.Home-1] == "" && stream.End == 0 {
-			stream.End = int64(a.Feeds.Host.Clock.Now())
+		if stream.Home != uint32(clusterid.GlobalHome) && regions[stream.Home-1] == "" && a.isDue(stream) {
+			a.endStream(ctx, stream)
 		}
+	}
+}
+
+// isDue reports whether stream needs a file in the next round.
+func (a *archiver) isDue(stream *jobspb.ChangeStream) bool {
+	return stream.End == 0 || stream.FilesThrough == 0 && stream.End > a.chain.Through
+}
+
+// endStream follows the drop of a region. Its nodes leave once their last change is archived, and no other node may be able
+// to write the empty files through the end.
+func (a *archiver) endStream(ctx context.Context, stream *jobspb.ChangeStream) {
+	stream.End = cmp.Or(stream.End, int64(a.Feeds.Host.Clock.Now()))
+	errHasChanges := errors.New("the stream has changes")
+	rest := &jobspb.StreamPeriod{Stream: stream, After: a.chain.Through, Through: stream.End}
+	if err := visitFeed(ctx, a.Feeds, rest, func(feed.Change) error { return errHasChanges }); err != errHasChanges {
+		pgerror.Raise(err)
+		stream.FilesThrough = a.chain.Through
 	}
 }
 
@@ -265,9 +297,7 @@ func (s *Service) serveArchiveCall(ctx context.Context, work *jobs.Work, request
 	l, err := jobs.LoadSharedState(ctx, work, func() (*location, error) {
 		payload := new(jobspb.Archive)
 		pgerror.Raise(work.DecodePayload(payload))
-		l := pgerror.Must(openLocation(payload.Location))
-		_, err := l.readArchiveIndex(ctx)
-		return l, explainUnsharedDirectory(err)
+		return openLocation(payload.Location)
 	})
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (l *location) findArchivePoint(ctx context.Context, asOf hlc.Timestamp) (*j
 			return l.buildArchivePoint(ctx, chain, base, through)
 		}
 	}
-	return nil, pgerror.New(gapCode, "%s cannot restore that time.\n%s", l.formatURL(), strings.Join(describePeriods(index), "\n"))
+	return nil, pgerror.New(gapCode, "%s cannot restore that time.\n%s", l.formatURL(), strings.Join(describePeriods(index.ArchiveIndex), "\n"))
 }
 
 func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, base *jobspb.Base, through int64) (*jobspb.ArchivePoint, error) {
@@ -50,6 +50,9 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 			continue
 		}
 		period := &jobspb.StreamPeriod{ChainStart: chain.Start, Stream: stream, After: max(base.Snapshot, stream.Start), Through: through}
+		if stream.FilesThrough != 0 {
+			period.Through = max(min(through, stream.FilesThrough), period.After)
+		}
 		if point.Periods = append(point.Periods, period); stream.Home == uint32(clusterid.GlobalHome) {
 			if err := l.visitChanges(ctx, period, changeVisitor{visitChange: rows.applyChange}); err != nil {
 				return nil, err

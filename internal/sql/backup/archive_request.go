@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,10 +49,8 @@ func (s *Service) startArchive(ctx context.Context, request *jobspb.BackupReques
 		definition = jobs.Definition{ID: archiveJobID, Kind: archiveKind, Description: l.formatURL(), Owner: schema.RootRoleOID, Payload: payload}
 		if isActive, err := jobs.ReadPayload(ctx, txn, archiveJobID, new(jobspb.Archive)); err != nil || isActive {
 			return definition, err
-		} else if err := s.checkRegionNames(ctx, txn, l.listSeparateRegions()); err != nil {
-			return definition, err
 		}
-		return definition, s.claimLocation(ctx, l)
+		return definition, s.claimLocation(ctx, txn, l)
 	})
 	if err == nil {
 		report(fmt.Sprintf("Started job %d. regionsql archive status shows the restorable period once the first base backup is complete.", id))
@@ -59,18 +58,33 @@ func (s *Service) startArchive(ctx context.Context, request *jobspb.BackupReques
 	return err
 }
 
-// claimLocation creates the index of an archive, or accepts one that this cluster has written.
-func (s *Service) claimLocation(ctx context.Context, l *location) error {
+// claimLocation creates the index of an archive, or accepts one that this cluster has written. A region whose rows were kept
+// apart needs its location as long as it exists.
+func (s *Service) claimLocation(ctx context.Context, txn kv.Txn, l *location) error {
 	index, err := l.readArchiveIndex(ctx)
 	switch {
 	case objectstore.IsNotFound(err):
-		return l.writeArchiveIndex(ctx, &jobspb.ArchiveIndex{Cluster: s.Cluster, SeparateRegions: l.listSeparateRegions()})
+		index = storedIndex{ArchiveIndex: &jobspb.ArchiveIndex{Cluster: s.Cluster}}
 	case err != nil:
 		return err
 	case index.Cluster != s.Cluster:
 		return pgerror.New(pgerrcode.DuplicateFile, "%s has the archive of another cluster", l.formatURL())
 	}
-	return l.checkSeparateRegions(index.SeparateRegions)
+	added := slices.DeleteFunc(l.listSeparateRegions(), func(name string) bool { return slices.Contains(index.SeparateRegions, name) })
+	if err := s.checkRegionNames(ctx, txn, added); err != nil {
+		return err
+	}
+	catalog, err := s.Catalogs.GetCatalog(ctx, txn)
+	if err != nil {
+		return err
+	}
+	for _, name := range index.SeparateRegions {
+		if _, exists := schema.FindRegion(catalog.GetRegions(s.Store.InitialRegions()), name); exists && l.stores[name] == nil {
+			return l.checkSeparateRegions(index.SeparateRegions)
+		}
+	}
+	index.SeparateRegions = slices.Sorted(slices.Values(append(index.SeparateRegions, added...)))
+	return l.writeArchiveIndex(ctx, &index)
 }
 
 func (s *Service) openActiveArchive(ctx context.Context) (*location, error) {
@@ -111,8 +125,8 @@ func (s *Service) describeActiveArchive(ctx context.Context, report func(string)
 	if err != nil {
 		return err
 	}
-	report(strings.Join(describePeriods(index), "\n"))
-	if through := getArchivedThrough(index); through != 0 {
+	report(strings.Join(describePeriods(index.ArchiveIndex), "\n"))
+	if through := getArchivedThrough(index.ArchiveIndex); through != 0 {
 		report(fmt.Sprintf("Lag: %.1f s", max(s.Feeds.Host.Clock.Now().Sub(through), 0).Seconds()))
 	}
 	return nil
@@ -130,7 +144,7 @@ func (s *Service) stopArchive(ctx context.Context, report func(string)) error {
 	var index *jobspb.ArchiveIndex
 	for getArchivedThrough(index) < stoppedAt && ctxtime.Sleep(waitContext, stopPollInterval) == nil {
 		if current, err := l.readArchiveIndex(waitContext); err == nil {
-			index = current
+			index = current.ArchiveIndex
 		}
 	}
 	if err := s.Jobs.Cancel(ctx, archiveJobID, func(uint32) error { return nil }); err != nil {

@@ -44,9 +44,13 @@ func (l *location) checkUnused(ctx context.Context) error {
 	if objectstore.IsNotFound(err) {
 		return nil
 	} else if err == nil {
-		err = pgerror.New(pgerrcode.DuplicateFile, "%s already has a backup", l.formatURL())
+		err = l.newUsedError()
 	}
 	return err
+}
+
+func (l *location) newUsedError() error {
+	return pgerror.New(pgerrcode.DuplicateFile, "%s already has a backup", l.formatURL())
 }
 
 func (s *Service) backUp(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) error {
@@ -90,7 +94,7 @@ func (s *Service) runBackup(ctx context.Context, job *jobs.Execution) error {
 		manifest.Files = append(manifest.Files, file)
 	}
 	slices.SortFunc(manifest.Files, func(a, b dataFile) int { return bytes.Compare(a.Start, b.Start) })
-	pgerror.Raise(l.writeDocument(ctx, manifestName, manifest))
+	pgerror.Raise(l.createManifest(ctx, manifest))
 	return job.CommitAndFinish(ctx, func(kv.Txn) error { return nil })
 }
 
@@ -158,13 +162,9 @@ func (s *Service) exportSpan(ctx context.Context, work *jobs.SpanWork) error {
 	}
 	region := e.plan.getRegionName(kvkey.GetPartition(work.Span.Start).Home)
 	if work.Pass == markerPass {
-		pgerror.Must(e.writeFile(ctx, region, getMarkerName(e.plan.ID), nil))
+		pgerror.Raise(e.writeFile(ctx, region, getMarkerName(e.plan.ID), nil))
 		work.RecordProgress(work.Span.End, 0, 0, nil)
 		return nil
-	} else if slices.Contains(e.plan.SeparateRegions, region) {
-		if _, err := e.readFile(ctx, region, getMarkerName(e.plan.ID)); err != nil {
-			return explainUnsharedDirectory(err)
-		}
 	}
 	txn := s.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true, Snapshot: work.GetSnapshot()})
 	defer txn.Rollback()
@@ -174,6 +174,10 @@ func (s *Service) exportSpan(ctx context.Context, work *jobs.SpanWork) error {
 // exportFiles reads each file while it writes the previous one.
 func (e *exporter) exportFiles(ctx context.Context, txn kv.Txn, work *jobs.SpanWork, region string) error {
 	var upload errgroup.Group
+	marker := getPlanName(e.plan.ID)
+	if slices.Contains(e.plan.SeparateRegions, region) {
+		marker = getMarkerName(e.plan.ID)
+	}
 	var encoders [2]entryEncoder
 	scans := []kv.Scan{{Span: work.Span, Limit: exportPageRows}}
 	for count := 0; !scans[0].Done && (count == 0 || time.Now().Before(work.Deadline) && !work.TrySplit(scans[0].Span.Start)); count++ {
@@ -187,7 +191,7 @@ func (e *exporter) exportFiles(ctx context.Context, txn kv.Txn, work *jobs.SpanW
 		upload.Go(func() error {
 			var output []byte
 			if len(encoder.payload) > 0 {
-				storedBytes, err := e.writeFile(ctx, region, e.getFileName(e.plan.ID, file), encoder.payload)
+				storedBytes, err := e.writeBeside(ctx, region, marker, e.getFileName(e.plan.ID, file), encoder.payload)
 				if err != nil {
 					return err
 				}

@@ -53,32 +53,14 @@ func convertGap(err error) error {
 	return err
 }
 
-// checkStreamMarker shows that this node shares the location of a region with the stream's first worker.
-func (l *location) checkStreamMarker(ctx context.Context, period *jobspb.StreamPeriod) (err error) {
-	switch region, name := period.Stream.Region, getStreamDirectory(period)+"marker"; {
-	case !slices.Contains(l.listSeparateRegions(), region):
-	case period.After == period.Stream.Start:
-		_, err = l.writeFile(ctx, region, name, nil)
-	default:
-		_, err = l.readFile(ctx, region, name)
-	}
-	return explainUnsharedDirectory(err)
-}
-
-func (l *location) writeChanges(ctx context.Context, feeds *feed.Service, period *jobspb.StreamPeriod) error {
-	if err := l.checkStreamMarker(ctx, period); err != nil {
-		return err
-	}
+// visitFeed passes the changes of period that the archive stores to visit, in order.
+func visitFeed(ctx context.Context, feeds *feed.Service, period *jobspb.StreamPeriod, visit func(feed.Change) error) error {
 	stream := feeds.Open(feed.Options{
 		After: hlc.Timestamp(period.After), Homes: []clusterid.RegionID{clusterid.RegionID(period.Stream.Home)},
 		Shard: feed.Shard{Index: int(period.Stream.Shard), Count: int(period.Stream.ShardCount)},
 	})
 	defer stream.Close()
-	name, attempt := fmt.Sprintf("%s%d-%d", getStreamDirectory(period), period.After, period.Through), rand.Text()
 	catalogSpans, through := schema.ListCatalogSpans(), hlc.Timestamp(period.Through)
-	var encoder entryEncoder
-	var previous hlc.Timestamp
-	var partCount uint64
 	for isComplete := false; !isComplete; {
 		batch, err := stream.Next(ctx)
 		if err != nil {
@@ -88,18 +70,47 @@ func (l *location) writeChanges(ctx context.Context, feeds *feed.Service, period
 		for _, change := range batch.Changes {
 			if change.Timestamp > through || !isArchived(change.Key, catalogSpans) {
 				continue
-			}
-			encoder.payload, previous = binary.AppendUvarint(encoder.payload, uint64(change.Timestamp-previous)), change.Timestamp
-			if encoder.addEntry(change.Key, change.New); len(encoder.payload) >= maxFileBytes {
-				if _, err := l.writeFile(ctx, period.Stream.Region, getPartName(name, attempt, partCount), encoder.payload); err != nil {
-					return err
-				}
-				encoder, previous, partCount = entryEncoder{payload: encoder.payload[:0]}, 0, partCount+1
+			} else if err := visit(change); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+// prepareStreamMarker returns the marker of writeBeside. In the location of a region, the stream's first worker writes one.
+func (l *location) prepareStreamMarker(ctx context.Context, period *jobspb.StreamPeriod) (name string, err error) {
+	if !slices.Contains(l.listSeparateRegions(), period.Stream.Region) {
+		return archiveIndexName, nil
+	}
+	if name = getStreamDirectory(period) + "marker"; period.After == period.Stream.Start {
+		err = l.writeFile(ctx, period.Stream.Region, name, nil)
+	}
+	return name, err
+}
+
+func (l *location) writeChanges(ctx context.Context, feeds *feed.Service, period *jobspb.StreamPeriod) error {
+	marker, err := l.prepareStreamMarker(ctx, period)
+	if err != nil {
+		return err
+	}
+	name, attempt := fmt.Sprintf("%s%d-%d", getStreamDirectory(period), period.After, period.Through), rand.Text()
+	var encoder entryEncoder
+	var previous hlc.Timestamp
+	var partCount uint64
+	err = visitFeed(ctx, feeds, period, func(change feed.Change) (err error) {
+		encoder.payload, previous = binary.AppendUvarint(encoder.payload, uint64(change.Timestamp-previous)), change.Timestamp
+		if encoder.addEntry(change.Key, change.New); len(encoder.payload) >= maxFileBytes {
+			_, err = l.writeBeside(ctx, period.Stream.Region, marker, getPartName(name, attempt, partCount), encoder.payload)
+			encoder, previous, partCount = entryEncoder{payload: encoder.payload[:0]}, 0, partCount+1
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	header := append(binary.AppendUvarint(binary.AppendUvarint(nil, partCount), uint64(len(attempt))), attempt...)
-	_, err := l.writeFile(ctx, period.Stream.Region, name, append(header, encoder.payload...))
+	_, err = l.writeBeside(ctx, period.Stream.Region, marker, name, append(header, encoder.payload...))
 	return err
 }
 

@@ -34,7 +34,7 @@ func TestEveryAlteredByteAndTruncationOfAFileIsRefused(t *testing.T) {
 	for _, key := range [][]byte{nil, make([]byte, EncryptionKeyBytes)} {
 		l, err := openLocation(&jobspb.Location{Url: "file://" + t.TempDir(), EncryptionKey: key})
 		if err == nil {
-			_, err = l.writeFile(t.Context(), mainLocation, "name", []byte("payload"))
+			err = l.writeFile(t.Context(), mainLocation, "name", []byte("payload"))
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -54,9 +54,23 @@ func (s hookedStore) Put(ctx context.Context, name string, data []byte) error {
 	return s.Store.Put(ctx, name, data)
 }
 
+func (s hookedStore) PutIfEqual(ctx context.Context, name string, expected, data []byte) error {
+	if err := s.runHook(name); err != nil {
+		return err
+	}
+	return s.Store.PutIfEqual(ctx, name, expected, data)
+}
+
 func (s hookedStore) Get(ctx context.Context, name string) ([]byte, error) {
 	if err := s.runHook(name); err != nil {
 		return nil, err
 	}
 	return s.Store.Get(ctx, name)
+}
+
+func (s hookedStore) CheckExists(ctx context.Context, name string) error {
+	if err := s.runHook(name); err != nil {
+		return err
+	}
+	return s.Store.CheckExists(ctx, name)
 }

@@ -124,13 +124,28 @@ func (l *location) appendChecksum(buffer []byte, name string, object []byte) []b
 	return hash.Sum(buffer)
 }
 
-// writeFile returns the size of the stored file.
-func (l *location) writeFile(ctx context.Context, region, name string, payload []byte) (storedBytes int, err error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
-	if err != nil {
-		return 0, err
+// writeFile writes a plan or a marker. The files that depend on one need writeBeside.
+func (l *location) writeFile(ctx context.Context, region, name string, payload []byte) error {
+	return l.getStore(region).Put(ctx, l.prefix+name, l.encodeObject(name, payload))
+}
+
+// writeBeside stores a file only if the earlier file marker is in its store before and after the write. Otherwise this node
+// does not share the directory, or it is unmounted, and the file would be missing later.
+func (l *location) writeBeside(ctx context.Context, region, marker, name string, payload []byte) (storedBytes int, err error) {
+	store, object := l.getStore(region), l.encodeObject(name, payload)
+	if err = store.CheckExists(ctx, l.prefix+marker); err == nil {
+		err = store.Put(ctx, l.prefix+name, object)
 	}
+	if err == nil {
+		err = store.CheckExists(ctx, l.prefix+marker)
+	}
+	return len(object), explainUnsharedDirectory(err)
+}
+
+// encodeObject returns the contents of the file name.
+func (l *location) encodeObject(name string, payload []byte) []byte {
+	encoder := pgerror.Must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))) // Only invalid options fail.
 	object := append(make([]byte, 0, len(payload)/2), l.buildHeader()...)
 	if l.cipher == nil {
 		object = encoder.EncodeAll(payload, object)
@@ -142,15 +157,20 @@ func (l *location) writeFile(ctx context.Context, region, name string, payload [
 		start := objectHeaderBytes + len(nonce)
 		object = l.cipher.Seal(object[:start], nonce, object[start:], append(l.buildHeader(), l.prefix+name...))
 	}
-	return len(object), l.getStore(region).Put(ctx, l.prefix+name, object)
+	return object
 }
 
-// readFile returns only what writeFile has written under name.
+// readFile returns only what was written under name.
 func (l *location) readFile(ctx context.Context, region, name string) ([]byte, error) {
 	object, err := l.getStore(region).Get(ctx, l.prefix+name)
 	if err != nil {
 		return nil, err
 	}
+	return l.decodeObject(region, name, object)
+}
+
+// decodeObject overwrites object.
+func (l *location) decodeObject(region, name string, object []byte) ([]byte, error) {
 	compressed, reason := l.verifyObject(name, object)
 	if reason != "" {
 		return nil, l.newCorruptionError(region, name, reason)
@@ -198,7 +218,21 @@ func (l *location) verifyObject(name string, object []byte) (compressed []byte, 
 func (l *location) writeDocument(ctx context.Context, name string, document any) error {
 	payload, err := json.Marshal(document)
 	if err == nil {
-		_, err = l.writeFile(ctx, mainLocation, name, payload)
+		err = l.writeFile(ctx, mainLocation, name, payload)
+	}
+	return err
+}
+
+// createManifest completes a backup, unless another one has been completed in l. It can be repeated.
+func (l *location) createManifest(ctx context.Context, manifest *locationManifest) error {
+	store, payload := l.getStore(mainLocation), pgerror.Must(json.Marshal(manifest))
+	existing, err := l.readManifest(ctx, manifestName)
+	switch code := pgerror.GetCode(err); {
+	case objectstore.IsNotFound(err):
+		pgerror.Raise(store.PutIfEqual(ctx, l.prefix+manifestName, nil, l.encodeObject(manifestName, payload)))
+		return explainUnsharedDirectory(store.CheckExists(ctx, l.prefix+getPlanName(manifest.ID)))
+	case err == nil && existing.ID != manifest.ID, pgerrcode.IsDataException(code): // It has another key or other regions.
+		return l.newUsedError()
 	}
 	return err
 }

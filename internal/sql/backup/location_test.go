@@ -178,7 +178,7 @@ func TestDamagedFileIsRefusedByNameBeforeAnythingIsVisible(t *testing.T) {
 func TestBackupFailsIfAWorkerDoesNotShareTheDirectory(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		source, location := servertest.Start(t, twoRegions).Connect(1), newLocation(t)
-		servertest.Execute(t, source, "CREATE TABLE notes (body text) WITH (home_region = 'us-west')")
+		servertest.Execute(t, source, "CREATE TABLE notes (body text) WITH (home_region = 'us-west'); INSERT INTO notes VALUES ('a')")
 		location.RegionUrls = map[string]string{"us-west": newLocation(t).Url}
 		var markerCount atomic.Int64
 		backup.StoreHooks.Store(location.RegionUrls["us-west"], func(string) error {
