@@ -56,7 +56,11 @@ func (s *Session) Bind(binding *Binding) error {
 	}
 	target.close()
 	for i, data := range binding.Parameters {
-		value, err := s.decodeParameter(p, p.parameterTypes[i].Base(), data, binding.ParameterFormats.IsBinary(i))
+		t := p.parameterTypes[i]
+		if !t.HasDomain() { // Plans take a value of a domain to satisfy its modifier.
+			t = t.WithoutModifier()
+		}
+		value, err := s.decodeParameter(p, t.StripDomain(), data, binding.ParameterFormats.IsBinary(i))
 		if err != nil {
 			return err
 		}

@@ -155,12 +155,12 @@ func (w *rowWriter) runBeforeTriggers(change *rowChange) error {
 	} else if err := w.checkRowUnchanged(change.oldRow); err != nil {
 		return err
 	}
-	if change.assignments = nil; change.newRow != nil {
-		for _, generated := range w.generated { // They are computed after the triggers.
-			change.newRow[generated.ordinal] = types.Null
+	change.assignments = nil
+	for i, t := range set.beforeRow {
+		// Generated columns are computed after the triggers. In PostgreSQL only an INSERT passes on what one has assigned.
+		for j := 0; j < len(w.generated) && change.newRow != nil && (i == 0 || set.event == schema.Update); j++ {
+			change.newRow[w.generated[j].ordinal] = types.Null
 		}
-	}
-	for _, t := range set.beforeRow {
 		if isEnabled, err := t.isEnabled(s, change.oldRow, change.newRow); err != nil {
 			return err
 		} else if !isEnabled {

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -13,6 +15,8 @@ type SetCall struct {
 	Slots     SlotSet
 	// Validators is nil, or parallel to Slots.
 	Validators []*Validator
+	// RunsOnce is set if each Open of one execution returns the rows of the first, although the other calls run again.
+	RunsOnce bool
 }
 
 // FunctionScan runs Calls side by side, and pads the shorter sets with NULL.
@@ -54,25 +58,64 @@ type functionIterator struct {
 	generators []builtin.Generator
 	arguments  []types.Value
 	rowNumber  int64
+	// storedSets is nil, or parallel to Calls.
+	storedSets []storedSet
 }
 
-func (it *functionIterator) Open() error {
-	it.rowNumber = 0
-	clear(it.generators)
-	for i, call := range it.Calls {
-		it.arguments = resizeSlice(it.arguments, len(call.Arguments))
-		err := it.s.evalInto(it.arguments, call.Arguments)
-		if err == nil && (call.Function.CalledOnNull || !containsNull(it.arguments)) {
-			operation := Operation{Result: call.Function.Result, Arguments: call.Arguments}
-			it.generators[i], err = callReserved(&operation, it.arguments, false, func() (builtin.Generator, error) {
-				return call.Function.Generate(&it.s.Context.Context, it.arguments)
-			})
+// storedSet holds the concatenated rows of a call with RunsOnce.
+type storedSet struct {
+	execution uint64
+	values    []types.Value
+}
+
+// openStoredSet returns a generator of the rows that the call at index has in this execution.
+func (it *functionIterator) openStoredSet(index int) (builtin.Generator, error) {
+	it.storedSets = resizeSlice(it.storedSets, len(it.Calls))
+	set, call := &it.storedSets[index], it.Calls[index]
+	if execution := it.s.root.execution; set.execution != execution {
+		generate, err := it.startCall(call)
+		set.values = nil
+		for row, hasRow := make([]types.Value, len(call.Slots)), generate != nil; hasRow && err == nil; {
+			if hasRow, err = generate(row); hasRow && err == nil {
+				set.values, err = append(set.values, row...), cmp.Or(it.s.Reserve(types.MeasureValues(row)), it.s.CheckCancellation())
+			}
 		}
 		if err != nil {
-			return err
+			return nil, err
+		}
+		set.execution = execution
+	}
+	remaining := set.values
+	return func(row []types.Value) (bool, error) {
+		count := copy(row, remaining)
+		remaining = remaining[count:]
+		return count > 0, nil
+	}, nil
+}
+
+// startCall returns nil for a strict function with a NULL argument.
+func (it *functionIterator) startCall(call *SetCall) (builtin.Generator, error) {
+	it.arguments = resizeSlice(it.arguments, len(call.Arguments))
+	if err := it.s.evalInto(it.arguments, call.Arguments); err != nil || !call.Function.CalledOnNull && containsNull(it.arguments) {
+		return nil, err
+	}
+	operation := Operation{Result: call.Function.Result, Arguments: call.Arguments}
+	return callReserved(&operation, it.arguments, false, func() (builtin.Generator, error) {
+		return call.Function.Generate(&it.s.Context.Context, it.arguments)
+	})
+}
+
+func (it *functionIterator) Open() (err error) {
+	it.rowNumber = 0
+	clear(it.generators)
+	for i := 0; i < len(it.Calls) && err == nil; i++ {
+		if it.Calls[i].RunsOnce {
+			it.generators[i], err = it.openStoredSet(i)
+		} else {
+			it.generators[i], err = it.startCall(it.Calls[i])
 		}
 	}
-	return nil
+	return err
 }
 
 func (it *functionIterator) Next() (bool, error) {

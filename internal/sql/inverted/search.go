@@ -119,25 +119,26 @@ func (c *pathCollector) addPredicate(node *jsonpath.Node, current Token) {
 		c.addPredicate(node.Operands[1], current)
 	case node.Kind == jsonpath.Comparison && node.Text == "==":
 		for i, literal := range node.Operands {
-			if scalarType, isLiteral := getLiteralType(literal); isLiteral {
+			if scalar, isLiteral := convertLiteral(literal); isLiteral {
 				if path, isKnown := c.addExpression(node.Operands[1-i], current); isKnown {
-					c.tokens = append(c.tokens, path.extendByScalar(scalarType, literal.Text))
+					c.tokens = append(c.tokens, path.extendByScalar(scalar.Type, scalar.Text))
 				}
 			}
 		}
 	}
 }
 
-func getLiteralType(node *jsonpath.Node) (_ types.JSONType, isLiteral bool) {
+// convertLiteral returns the scalar that node denotes, as a parsed document has it.
+func convertLiteral(node *jsonpath.Node) (_ types.JSONNode, isLiteral bool) {
 	switch {
 	case len(node.Accessors) > 0:
-		return 0, false
+		return types.JSONNode{}, false
 	case node.Kind == jsonpath.String:
-		return types.JSONString, true
+		return types.JSONNode{Type: types.JSONString, Text: node.Text}, true
 	case node.Kind == jsonpath.Number:
-		return types.JSONNumber, true
+		return types.JSONNode{Type: types.JSONNumber, Text: node.Text}, true
 	case node.Text == "null":
-		return types.JSONNull, node.Kind == jsonpath.Keyword
+		return types.JSONNode{Type: types.JSONNull}, node.Kind == jsonpath.Keyword
 	}
-	return types.JSONBoolean, node.Kind == jsonpath.Keyword
+	return types.JSONNode{Type: types.JSONBoolean, Text: node.Text}, node.Kind == jsonpath.Keyword
 }

@@ -42,6 +42,9 @@ func addRoles(s *rowSet) {
 	}
 }
 
+// verifierTableOID is that of pg_authid, and verifierViewOID that of pg_shadow, which reads it.
+const verifierTableOID, verifierViewOID = 1260, 12088
+
 // addRolesWithVerifiers is the only row source that exposes password verifiers.
 func addRolesWithVerifiers(s *rowSet) {
 	if !s.Catalog.IsSuperuser(s.User) {

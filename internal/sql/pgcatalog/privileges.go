@@ -127,7 +127,9 @@ func (s snapshot) checkPrivileges(objectType types.Type, arguments []types.Value
 		return types.Null, err
 	}
 	held, grantable := schema.Select|schema.Usage|schema.Execute, schema.Privileges(0) // Everyone may read virtual objects.
-	if descriptor != nil && (!objectType.Is(types.RegType) || schema.IsStandaloneType(descriptor)) {
+	if objectType.Is(types.RegClass) && (oid == verifierTableOID || oid == verifierViewOID) && !s.Catalog.IsSuperuser(role) {
+		held = 0
+	} else if descriptor != nil && (!objectType.Is(types.RegType) || schema.IsStandaloneType(descriptor)) {
 		held, grantable = s.Catalog.GetPrivileges(role, descriptor)
 	}
 	isHeld := false

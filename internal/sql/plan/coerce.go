@@ -117,7 +117,7 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if context == builtin.Implicit && value.Type().IsExactly(target) && !target.Is(types.Unknown) {
 		return value
 	}
-	converted := c.tryCoerceToBase(value, target.StripDomain(), context)
+	converted := c.tryCoerceToBase(value, target.StripDomain(), c.chooseBaseContext(value, target, context))
 	switch {
 	case converted != nil && target.ContainsDomain():
 		return c.checkDomains(converted, target)
@@ -125,6 +125,20 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 		return c.relabelValue(converted, target)
 	}
 	return converted
+}
+
+// chooseBaseContext returns the context of the cast of value to the type that underlies target. The input function of a
+// domain rejects a value that an explicit cast would truncate. It reads an untyped parameter, and the elements of a literal.
+func (c *compiler) chooseBaseContext(value exec.Expr, target types.Type, context builtin.CastContext) builtin.CastContext {
+	if context != builtin.Explicit || !target.HasDomain() || target.Modifier == types.NoModifier || !value.Type().Is(types.Unknown) {
+		return context
+	}
+	if parameter, isParameter := value.(*exec.Parameter); isParameter {
+		c.statement.InexactParameters = append(c.statement.InexactParameters, parameter.Index)
+	} else if target.IsDomain() {
+		return context
+	}
+	return builtin.Assignment
 }
 
 // tryCoerceToBase is tryCoerce for a target that is no domain. The result may keep the domain of value.

@@ -284,6 +284,10 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 			columns = append(columns, callColumns...)
 		}
 	})
+	for _, call := range scan.Calls {
+		isVolatile := call.Function.Volatility == builtin.Volatile || slices.ContainsFunc(call.Arguments, exec.IsVolatile)
+		call.RunsOnce = isVolatile && len(dependencies.outerSlots) > 0 && len(exec.CollectSlots(call.Arguments...)) == 0
+	}
 	name := getLastName(calls[0].Funcname)
 	isScalar := len(columns) == 1 && !isExpanded
 	if isScalar && (columns[0].name == getBuiltinName(calls[0].Funcname) || columns[0].name == name) {

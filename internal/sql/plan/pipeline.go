@@ -53,6 +53,7 @@ func (q *query) plan(c *compiler, requested request) path {
 			Policy: table.lock, RowLimit: p.rowLimit, HasSideEffects: hasSideEffects, Recheck: table.recheck, StoredRow: table.storedRow}
 	}
 	if q.limit != nil || q.offset != nil {
+		result.node = addProjection(result.node, q.offsetProjections, nil)
 		result = p.planLimit(result)
 	}
 	result.node = addProjection(result.node, q.outputProjections, p.rowGoal)

@@ -58,6 +58,8 @@ type query struct {
 	limit, offset  exec.Expr
 	withTies       bool
 	goalSlot       int
+	// offsetProjections computes the volatile output columns of a query with OFFSET.
+	offsetProjections []exec.Assignment
 	// outputProjections computes the output columns that are worth computing in batches.
 	outputProjections []exec.Assignment
 	columns           []column
@@ -190,7 +192,11 @@ func (s *Scope) bindTrailingClauses(statement *pg_query.SelectStmt) {
 		s.bindLockingClause(node.GetLockingClause())
 	}
 	for i, output := range q.columns {
-		if shouldBatch(output.value) {
+		if q.offset != nil && exec.IsVolatile(output.value) { // As in PostgreSQL, the skipped rows are computed too.
+			slot := s.allocateSlots(1)
+			q.offsetProjections = append(q.offsetProjections, exec.Assignment{Slot: slot, Value: output.value})
+			q.columns[i].value = newNamedRef(output.value.Type(), slot, exec.Format(output.value))
+		} else if shouldBatch(output.value) {
 			q.columns[i].value = s.project(&q.outputProjections, output.value)
 		}
 	}

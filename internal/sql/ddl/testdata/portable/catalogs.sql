@@ -47,3 +47,9 @@ SELECT * FROM pg_authid;
 --> ERROR 42501: permission denied for table pg_authid
 SELECT passwd FROM pg_user WHERE usename = 'pooled';
 --> ********
+
+-- Only a superuser may read password verifiers.
+CREATE ROLE catalog_reader
+--> ERROR 42501: permission denied to create role
+SELECT has_table_privilege('catalog_reader', 'pg_authid', 'select'), has_table_privilege('catalog_reader', 'pg_roles', 'select')
+--> ERROR 42704: role "catalog_reader" does not exist

@@ -305,3 +305,15 @@ SELECT typname FROM pg_type WHERE typtype = 'd' AND typnamespace = 'public'::reg
 --> good_mood
 --> ordered_span
 --> required
+
+-- An untyped parameter and the elements of a literal are input of the domain, which is never truncated.
+CREATE DOMAIN country_code AS varchar(2)
+--> CREATE DOMAIN
+PREPARE cast_country AS SELECT $1::country_code
+--> PREPARE
+EXECUTE cast_country('USA')
+--> ERROR 22001: value too long for type character varying(2)
+SELECT '{USA}'::country_code[]
+--> ERROR 22001: value too long for type character varying(2)
+SELECT 'USA'::country_code
+--> US

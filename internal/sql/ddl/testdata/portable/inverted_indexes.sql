@@ -64,3 +64,29 @@ ALTER TABLE items DROP body;
 --> ALTER TABLE
 SELECT indexname FROM pg_indexes WHERE tablename = 'items';
 --> tuned
+
+-- The index finds a JSON null for a jsonpath.
+CREATE TABLE null_documents (id int PRIMARY KEY, document jsonb $LOCALITY
+--> CREATE TABLE
+INSERT INTO null_documents VALUES (1, '{"phone": null}'), (2, '{"phone": "null"}'), (3, '{"phone": [null]}'), (4, '{}')
+--> INSERT 0 4
+CREATE INDEX ON null_documents USING gin (document)
+--> CREATE INDEX
+SELECT id FROM null_documents WHERE document @@ '$.phone == null' ORDER BY id
+--> 1
+--> 3
+SELECT id FROM null_documents WHERE document @? '$.phone ? (@ == null)' ORDER BY id
+--> 1
+--> 3
+SELECT id FROM null_documents WHERE document @> '{"phone": null}'
+--> 1
+INSERT INTO null_documents VALUES (5, '{"phone": 1e2}'), (6, '{"phone": -0.0}'), (7, '{"phone": true}'), (8, '{"phone": 0.5}')
+--> INSERT 0 4
+SELECT id FROM null_documents WHERE document @@ '$.phone == 1e2'
+--> 5
+SELECT id FROM null_documents WHERE document @@ '$.phone == 0'
+--> 6
+SELECT id FROM null_documents WHERE document @@ '$.phone == true'
+--> 7
+SELECT id FROM null_documents WHERE document @@ '$.phone == 5e-1'
+--> 8
