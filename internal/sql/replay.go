@@ -86,6 +86,11 @@ func (l *replayLog) retractSteps(failed *step) {
 	}
 }
 
+// isRepeatingStep reports whether one of the recorded steps is running again.
+func (l *replayLog) isRepeatingStep() bool {
+	return l.separators != nil && l.repeatedCount < len(l.steps)
+}
+
 // finishRepeatedStep follows the success of the next recorded step in a replay.
 func (l *replayLog) finishRepeatedStep() {
 	// The output may have another length now, and a later step may need another replay.

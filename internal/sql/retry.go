@@ -71,6 +71,7 @@ func (s *Session) replayBeforeMessage(readSchema func() error, conflict error) e
 	}
 	defer s.stopTimer()
 	s.currentStep = step{readSchema: readSchema, isRunning: true, start: getWrittenOffset(s.client)}
+	s.txn.Request.IsExtended = true
 	defer func() { s.currentStep, s.txn.Request = step{}, sqltxn.Request{} }()
 	return s.txn.EndAttempts(s.retrySteps(conflict))
 }

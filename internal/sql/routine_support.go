@@ -60,12 +60,16 @@ func (s *Session) restoreNotices(failed *step) {
 // EndTransaction implements executor.Connection.
 func (c connection) EndTransaction(commits bool) error {
 	s := c.Session
-	if !commits {
+	if s.replay.isRepeatingStep() { // Its first attempt did not end the transaction, and later messages have relied on that.
+		s.txn.Request.IsIrreversible = true
+		return sqltxn.ConvertRestart(kv.ErrRestartStatement)
+	} else if !commits {
 		s.rollBackTransaction()
 	} else if err := s.commitTransaction(); err != nil {
 		return err
 	}
-	s.txn.Request.HasEndedTransaction, s.txn.Request.IsIrreversible = true, true
+	request := &s.txn.Request
+	request.HasEndedTransaction, request.HasCommittedPart, request.IsIrreversible = true, request.HasCommittedPart || commits, true
 	return s.flushNotices()
 }
 

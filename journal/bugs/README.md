@@ -439,3 +439,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A grouped view over a table and its parent broke pg_dump](grouped-view-over-parent.md) | The trial catalog keeps the key as a unique index |
 | [One update of wide rows exhausted every voter, again at each restart](wide-rows-exhaust-voters.md) | Batches spill to ingested tables, and captures are bounded in bytes |
 | [Backups and archives destroyed each other, or hid a gap](backups-share-a-location.md) | Conditional writes; an archive deletes only its own chains, and notices an older copy of its cluster |
+| [`ONLY` destroyed the data of partitions, and an upsert swapped their columns](statements-on-partitions-ignore-parent.md) | Statements on a partitioned table use its column order, and respect `ONLY` |
+| [A function missed the writes of its caller](stable-call-misses-callers-writes.md) | The first statement below a volatile routine takes a new view |
+| [Handlers caught the server's errors, and leaked their own](handlers-catch-server-errors.md) | A timeout arrived as `23505`; a job stored NULL for every date |
+| [A variable had the type of another session, or an outdated one](variables-keep-other-types.md) | Pooled activations use the key of plans; variables follow `ALTER TYPE` |
+| [A procedure could not commit in a pipeline, and hid its commits](procedure-commits-in-pipeline.md) | `2D000` for `executemany`; `58R01` after a commit |
+| [Wrong results for a JSON null, a domain and skipped rows](wrong-results-of-regression-files.md) | Small differences from PostgreSQL |

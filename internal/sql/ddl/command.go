@@ -84,6 +84,7 @@ func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
 		needsJob = s.IsImplicit && work.isOnline && pgerror.Must(c.probeRows(ctx, work.source))
 	}
 	s.createSerialRecords()
+	defer s.forbidWrites(s.editor.ListChanged())()
 	if s.runQuery != nil {
 		s.runQuery()
 	}
@@ -99,6 +100,14 @@ func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
 	s.runPartitionWork()
 	s.save()
 	return s
+}
+
+// forbidWrites is exec.Host.ForbidWrites. No routine can run without a host.
+func (s *statement) forbidWrites(relations []schema.OID) (restore func()) {
+	if s.Context.Host == nil {
+		return func() {}
+	}
+	return s.Context.Host.ForbidWrites(relations)
 }
 
 func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn)) error {

@@ -157,6 +157,7 @@ func (s *statement) planDomainValidation(u *schema.UserType, condition string) {
 	// A further table or column would not be validated, so the statement must not be repeated on another catalog.
 	var validated []string
 	var validations []func()
+	var tables []schema.OID
 	for _, user := range s.editor.ListBaseTables() {
 		if user.Change != nil && slices.ContainsFunc(listStoredTypes(user), func(t *types.Type) bool { return t.DependsOn(u.OID) }) {
 			pgerror.Raise(errChangeInProgress)
@@ -169,6 +170,7 @@ func (s *statement) planDomainValidation(u *schema.UserType, condition string) {
 			if t.IsDomain() {
 				validated = append(validated, fmt.Sprint(user.PrimaryIndex().StorageID, column.ID))
 				validations = append(validations, func() { s.validateDomainColumn(u, condition, user, ordinal) })
+				tables = append(tables, user.OID)
 			} else if t.DependsOn(u.OID) {
 				fail(pgerrcode.FeatureNotSupported, `cannot alter type "%s" because column "%s.%s" uses it`,
 					u.Name, user.Name, column.Name)
@@ -177,6 +179,7 @@ func (s *statement) planDomainValidation(u *schema.UserType, condition string) {
 	}
 	s.requireRepeatable(strings.Join(validated, ","))
 	s.runQuery = func() {
+		defer s.forbidWrites(tables)()
 		for _, validate := range validations {
 			validate()
 		}

@@ -76,6 +76,9 @@ type Host interface {
 	// RestrictTo is SetActingUser until the call of restore, which also undoes all changes of settings. It keeps the
 	// functions that user has put into a table from using or changing the session of a more privileged role.
 	RestrictTo(user schema.OID) (restore func())
+	// ForbidWrites makes each statement that can write one of relations fail, until the call of restore. A schema change
+	// passes over their rows once, and its functions do not see their new descriptors.
+	ForbidWrites(relations []schema.OID) (restore func())
 	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
 	// or else clusterid.GlobalHome.
 	GuessHome(index *table.Index, key []byte) clusterid.RegionID

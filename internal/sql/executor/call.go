@@ -36,6 +36,9 @@ type Call struct {
 	Activation Activation
 	// IsReadOnly is set within a function that is not volatile, and so in all that it calls.
 	IsReadOnly bool
+	// NeedsView is set while a volatile routine is between two rows or statements, also within what its expressions call.
+	// A statement that starts then sees all writes so far. Any other that is not volatile has the view of the running one.
+	NeedsView bool
 	// IsAtomic is set within a routine that must not end the transaction.
 	IsAtomic bool
 	// IsInSubtransaction is set within RunInSubtransaction.
@@ -90,7 +93,7 @@ func (x *Executor) CountStep() error {
 
 // CanEndTransaction reports whether the running routine may COMMIT or ROLLBACK.
 func (x *Executor) CanEndTransaction() bool {
-	return !x.Call.IsAtomic && x.Txn.Request.IsSingleStatement && x.Context.Depth == 0
+	return !x.Call.IsAtomic && x.Context.Depth == 0 && x.Txn.CanEndWithinRequest()
 }
 
 // EndTransaction commits or rolls back for a routine, and begins the next transaction.
@@ -99,7 +102,7 @@ func (x *Executor) EndTransaction(commits, chains bool) error {
 	if err := x.connection.EndTransaction(commits); err != nil {
 		return err
 	}
-	x.Context.TransactionTime, x.Txn.Cursors = time.Now(), cursors
+	x.Context.TransactionTime, x.Txn.Cursors, x.MayHaveOutdatedTypes = time.Now(), cursors, true
 	if x.Txn.Start(); chains {
 		if err := x.Txn.SetReadOnly(modes.IsReadOnly); err != nil {
 			return err
@@ -120,6 +123,7 @@ func (x *Executor) WriteNotice(severity string, notice *pgerror.Error) error {
 // RunNestedUtility runs st, for which IsPlanned is false, as a nested statement. It returns the rows of SHOW.
 func (x *Executor) RunNestedUtility(st *Statement, variables plan.Variables) (result UtilityResult, err error) {
 	x.Txn.DisableForwarding()
+	x.MayHaveOutdatedTypes = x.MayHaveOutdatedTypes || ddl.GetTag(st.Node) != ""
 	err = x.runInNewFrame(builtin.Volatile, &exec.Statement{}, func() (err error) {
 		result, err = x.connection.RunUtility(st, variables)
 		return err

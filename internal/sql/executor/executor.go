@@ -71,6 +71,8 @@ type Executor struct {
 	Call         Call
 	// IsRestricted is set while code of a relation's owner runs for another user, whose session it must not change.
 	IsRestricted bool
+	// MayHaveOutdatedTypes is set if the schema may have changed since Open, so that a routine has values of earlier types.
+	MayHaveOutdatedTypes bool
 
 	node       *Node
 	connection Connection
@@ -81,6 +83,8 @@ type Executor struct {
 	// outerFrames are those of the statements that enclose the running one.
 	outerFrames            []exec.Frame
 	stepCount, noticeCount uint
+	// alteredRelations is the argument of ForbidWrites.
+	alteredRelations []schema.OID
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.

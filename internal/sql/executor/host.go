@@ -4,11 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
 )
 
@@ -40,6 +44,23 @@ func (h planHost) RestrictTo(user schema.OID) (restore func()) {
 		h.Settings.Replace(values, committed)
 		h.SetActingUser(previous)
 	}
+}
+
+func (h planHost) ForbidWrites(relations []schema.OID) (restore func()) {
+	previous := h.alteredRelations
+	h.alteredRelations = slices.Concat(previous, relations)
+	return func() { h.alteredRelations = previous }
+}
+
+// checkAlteredRelations enforces ForbidWrites. The locks of plan include those of its referential actions.
+func (x *Executor) checkAlteredRelations(plan *Plan) error {
+	for _, oid := range x.alteredRelations {
+		if slices.Contains(plan.tableLocks, sessionlock.NewTableLock(oid, sessionlock.RowExclusive)) {
+			return pgerror.New(pgerrcode.ObjectInUse, `cannot write to "%s" because a schema change in this session is processing its rows`,
+				x.Txn.Schema.Catalog.GetTable(oid).Name)
+		}
+	}
+	return nil
 }
 
 // GuessHome uses a bounded-stale read, which waits for no closed timestamp.

@@ -21,6 +21,7 @@ import (
 //
 //   - It has the outer statement's snapshot, schema and timeout, and its own exec.Frame.
 //   - A volatile one sees all writes so far. The outer statement goes on seeing only those that preceded its own start.
+//   - So does the statement of a stable function that an expression of a volatile routine calls (Call.NeedsView).
 //   - It is never retried alone: a restart unwinds to the outermost statement, and discards the writes of all.
 //
 // So INSERT INTO t SELECT count_rows_of_t() FROM t, on two rows, inserts 2 and 3, and then ends.
@@ -86,7 +87,7 @@ func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.S
 		return err
 	}
 	inner := exec.Frame{Depth: c.Depth + 1}
-	if volatility != builtin.Volatile {
+	if volatility != builtin.Volatile && !x.Call.NeedsView {
 		inner.ReadView, inner.ViewCatalog = c.ReadView, c.ViewCatalog
 	} else {
 		if err := c.FlushWrites(); err != nil {
@@ -98,14 +99,14 @@ func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.S
 			defer c.ReadView.SetActive(true)
 		}
 	}
-	literalEnv, planBytes := c.LiteralEnv, x.nestedPlanBytes
+	literalEnv, planBytes, needsView := c.LiteralEnv, x.nestedPlanBytes, x.Call.NeedsView
 	x.outerFrames = append(x.outerFrames, c.Frame)
 	defer func() {
 		last := len(x.outerFrames) - 1
-		c.Frame, c.LiteralEnv, x.nestedPlanBytes = x.outerFrames[last], literalEnv, planBytes
+		c.Frame, c.LiteralEnv, x.nestedPlanBytes, x.Call.NeedsView = x.outerFrames[last], literalEnv, planBytes, needsView
 		x.outerFrames = slices.Delete(x.outerFrames, last, last+1)
 	}()
-	c.Frame, c.LiteralEnv, x.nestedPlanBytes = inner, nil, planBytes+compiled.PlanBytes
+	c.Frame, c.LiteralEnv, x.nestedPlanBytes, x.Call.NeedsView = inner, nil, planBytes+compiled.PlanBytes, false
 	defer pgerror.RecoverRaised(&err)
 	return run()
 }
@@ -127,13 +128,24 @@ func (x *Executor) RunInSubtransaction(body func() error) (caught, err error) {
 	}
 	if !x.IsCatchable(err) {
 		return nil, err
+	} else if interruption := context.Cause(x.Context.Ctx); interruption != nil {
+		return nil, interruption // The client must not get an error that the routine would have handled.
 	}
 	return err, x.Txn.RollBackNested(&start, catalog)
 }
 
-// IsCatchable excludes a cancellation, and the errors that a retry of the outermost statement may hide.
+// IsCatchable reports whether err is a result of the statement and its data. Any other error is a signal of the server:
+// a handler would turn it into a result that depends on a fault, on the load, or on where the statement runs.
 func (x *Executor) IsCatchable(err error) bool {
-	_, hasCode := errors.AsType[*pgerror.Error](err)
+	failure, hasCode := errors.AsType[*pgerror.Error](err)
 	_, isConflict := errors.AsType[*kv.ConflictError](err)
-	return hasCode && !isConflict && !pgerror.IsRetryable(err) && x.Context.Ctx.Err() == nil
+	_, absenceError := x.GetConnection()
+	if !hasCode || isConflict || errors.Is(err, absenceError) || errors.Is(err, context.Cause(x.Context.Ctx)) {
+		return false
+	}
+	return failure.IsRaised || !isServerSignal(failure.Code)
+}
+
+func isServerSignal(code string) bool {
+	return slices.Contains([]string{"40", "53", "57", "58"}, code[:2]) || code == pgerrcode.DataCorrupted || code == pgerrcode.IndexCorrupted
 }

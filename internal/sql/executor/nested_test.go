@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -170,9 +171,11 @@ func TestNestedConflictRetriesTheOuterStatement(t *testing.T) {
 
 func TestStatementTimeoutEndsNestedStatementsDespiteAHandler(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		hooks.Store(t.Name(), func() { time.Sleep(time.Second) })
 		checkResults(t, pgwiretest.Start(t, pgwiretest.Options{}).Connect(t), [][2]string{
 			{"SET statement_timeout = 50", ""},
 			{"SELECT try_run('SELECT pg_sleep(10)')", "57014"},
+			{"SELECT try_run($$SELECT 1 / coalesce(length(call_hook('" + t.Name() + "')), 0)$$)", "57014"},
 		})
 	})
 }

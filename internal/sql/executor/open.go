@@ -27,6 +27,7 @@ func (x *Executor) GetStaleness(st *Statement, effects Effects) time.Duration {
 // Open begins a statement in the transaction. It returns the plan of query, which may then run with the returned values.
 func (x *Executor) Open(query Query, bind Binder) (*Plan, []types.Value, error) {
 	t := x.Txn
+	x.MayHaveOutdatedTypes = x.MayHaveOutdatedTypes && x.Call.Activation != nil
 	for expected := query.PredictEffects(); ; {
 		start := x.chooseStart(query.Statement, expected)
 		if err := t.BeginStatement(start); err != nil {
@@ -79,6 +80,9 @@ func (x *Executor) CanForward(plan *Plan, literalEnv *types.Env) bool {
 func (x *Executor) preparePlan(plan *Plan, literalEnv *types.Env, values []types.Value) (*Plan, error) {
 	t, c := x.Txn, &x.Context
 	if err := x.checkPlan(plan, len(values)); err != nil {
+		return nil, err
+	}
+	if err := x.checkAlteredRelations(plan); err != nil {
 		return nil, err
 	}
 	plan, err := x.specializePlan(plan, literalEnv, values)

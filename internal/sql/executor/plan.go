@@ -72,6 +72,15 @@ func (x *Executor) getPlanKey(literalEnv *types.Env) planKey {
 	}
 }
 
+// Scope is the part of an executor's state on which names and types depend. It is comparable.
+type Scope struct {
+	catalog *schema.Catalog
+	key     planKey
+}
+
+// GetScope returns the key for a cache of what NewEnvironment resolves or compiles.
+func (x *Executor) GetScope() Scope { return Scope{x.Txn.Schema.Catalog, x.getPlanKey(nil)} }
+
 // GetTableStatistics returns the node's statistics of the table oid.
 func (x *Executor) GetTableStatistics(oid schema.OID) *tablestats.Entry {
 	return x.node.TableStatistics.GetEntry(x.Txn.Schema.Catalog, oid)

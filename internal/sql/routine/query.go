@@ -38,18 +38,20 @@ type site struct {
 
 // planValidity implies the key of a plan that reads no table, and is faster to compare.
 type planValidity struct {
-	catalog    *schema.Catalog
-	settings   *settings.Values
-	actingUser schema.OID
+	catalog              *schema.Catalog
+	settings             *settings.Values
+	actingUser, database schema.OID
+	temporaryNamespace   string
 }
 
 func (a *activation) getPlanValidity() planValidity {
-	x := a.executor
-	return planValidity{x.Txn.Schema.Catalog, x.Settings.Values, x.Settings.ActingUser}
+	x, view := a.executor, &a.executor.Txn.Schema
+	return planValidity{view.Catalog, x.Settings.Values, x.Settings.ActingUser, view.Resolver.Database, view.Resolver.TemporaryNamespace}
 }
 
 // bindVariables copies the variables that query names to the parameters of its site.
 func (a *activation) bindVariables(query *plpgsql.Query) *site {
+	a.refreshVariables()
 	s := &a.sites[query.Index]
 	if s.statement == nil {
 		count := len(query.References)
@@ -76,6 +78,11 @@ func (a *activation) updatePlan(s *site) {
 	found := pgerror.Must(a.executor.FindPlan(executor.Query{Statement: s.statement, LatestPlan: s.plan}, s.parameterTypes))
 	if s.validity = a.getPlanValidity(); found != s.plan {
 		s.plan, s.rowType, s.scalar = found, newRowType(found.Columns), found.NewScalar()
+		// A stable function must not see what another call of the same expression writes, so the two need a frame.
+		isStable := func(routine *schema.Routine) bool { return routine.Volatility == "stable" }
+		if found.CallEffects.HasAny(builtin.RunsStatements) && slices.ContainsFunc(found.Routines, isStable) {
+			s.scalar = nil
+		}
 	}
 }
 
@@ -150,13 +157,15 @@ type firstRow struct {
 	row      []types.Value
 	rowCount int
 	isStrict bool
+	// readsAll lets the statement run to its end, and counts all rows.
+	readsAll bool
 }
 
 func (f *firstRow) addRow(row []types.Value, _ types.Type) bool {
 	if f.rowCount++; f.rowCount == 1 {
 		f.row = slices.Clone(row)
 	}
-	return f.isStrict && f.rowCount == 1
+	return f.readsAll || f.isStrict && f.rowCount == 1
 }
 
 func discardRow([]types.Value, types.Type) bool { return true }
@@ -246,8 +255,9 @@ type visitingSink struct {
 
 func (s *visitingSink) WriteRow(row []types.Value) (err error) {
 	defer pgerror.RecoverRaised(&err)
-	a, query := s.activation, s.activation.query
-	if a.query = nil; !s.visit(row, s.rowType) {
+	a, query, call := s.activation, s.activation.query, &s.activation.executor.Call
+	defer func(needsView bool) { call.NeedsView = needsView }(call.NeedsView)
+	if a.query, call.NeedsView = nil, !call.IsReadOnly; !s.visit(row, s.rowType) {
 		return errEnoughRows
 	}
 	a.query = query
@@ -261,7 +271,7 @@ func (a *activation) streamRows(s *site, visit rowVisitor) (result outcome) {
 		volatility = builtin.Stable
 	}
 	a.query = s.statement
-	pgerror.Raise(x.Txn.PrepareNestedStatement(!x.Call.IsReadOnly))
+	pgerror.Raise(x.Txn.PrepareNestedStatement(x.Call.NeedsView))
 	if !executor.IsPlanned(s.statement.Node) {
 		return a.runUtility(s, visit)
 	}

@@ -25,7 +25,11 @@ func (a *activation) addResult(value types.Value) {
 
 func (a *activation) runReturn(statement *plpgsql.Return) flow {
 	if statement.Value != nil {
-		a.addResult(a.convertResult(a.evaluate(statement.Value)))
+		value := a.convertResult(a.evaluate(statement.Value))
+		if statement.IsNext && value.IsNull() && a.resultType.IsComposite() && a.resultType.Record != nil && !a.resultType.IsDomain() {
+			value = newRecord(a.resultType, make([]types.Value, len(a.resultType.Record.Fields)))
+		}
+		a.addResult(value)
 	} else if statement.IsNext {
 		a.addResult(a.collectOutputs())
 	}
@@ -37,7 +41,7 @@ func (a *activation) runReturn(statement *plpgsql.Return) flow {
 
 // convertResult converts the value of RETURN. Unlike an assignment, it does not convert the fields of a record.
 func (a *activation) convertResult(value types.Value, t types.Type) types.Value {
-	if t == a.resultType && !t.Is(types.Record) || !a.resultType.IsComposite() {
+	if t == a.resultType && !t.Is(types.Record) || t.IsNamedComposite() && t.IsExactly(a.resultType) || !a.resultType.IsComposite() {
 		return a.convert(value, t, a.resultType)
 	}
 	if record := value.Record(); record == nil && !value.IsNull() {

@@ -138,6 +138,8 @@ type callState struct {
 	// jumpTarget accompanies the flows exiting and continuing.
 	jumpTarget *plpgsql.Label
 	rowCount   int64
+	// typesCatalog is the catalog to which refreshVariables has converted the variables.
+	typesCatalog *schema.Catalog
 	// handled is the error whose handler is running, and located the latest one whose context has this call.
 	handled, located *pgerror.Error
 
@@ -185,6 +187,7 @@ func (p *program) runCall(c *builtin.Context, run func(*activation)) (err error)
 	hasOwnSettings := routine.IsSecurityDefiner || len(routine.Settings) > 0
 	x.Call.Activation, x.Context.LiteralEnv = a, nil
 	x.Call.IsReadOnly = outer.IsReadOnly || !p.isVolatile
+	x.Call.NeedsView = outer.NeedsView || !x.Call.IsReadOnly
 	x.Call.IsAtomic = outer.IsAtomic || !routine.IsProcedure || hasOwnSettings
 	pgerror.Raise(x.EnterCall((p.Height + 1) * stackBytesPerLevel))
 	if x.Txn.Schema.RecordUse(routine.OID); hasOwnSettings {
@@ -248,11 +251,13 @@ func (a *activation) returnsOutputRecord() bool { return len(a.outputs) > 1 || a
 // collectOutputs returns the result that the output parameters form.
 func (a *activation) collectOutputs() types.Value {
 	if !a.returnsOutputRecord() {
-		return a.variables[a.outputs[0]].value
+		v := &a.variables[a.outputs[0]]
+		return a.convertVersion(v.value, v.valueType, a.resultType)
 	}
 	values := make([]types.Value, len(a.outputs))
 	for i, index := range a.outputs {
-		values[i] = a.variables[index].value
+		v := &a.variables[index]
+		values[i] = a.convertVersion(v.value, v.valueType, a.resultType.Record.Fields[i].Type)
 	}
 	return newRecord(a.resultType, values)
 }

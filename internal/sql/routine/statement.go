@@ -157,7 +157,7 @@ func (a *activation) runCommand(command *plpgsql.Command) {
 func (a *activation) runInto(command *plpgsql.Command) outcome {
 	query := command.Source.Query
 	isMutation := query != nil && query.Node.GetSelectStmt() == nil && query.Node.GetExplainStmt() == nil
-	first := firstRow{isStrict: command.IsStrict || isMutation}
+	first := firstRow{isStrict: command.IsStrict || isMutation, readsAll: query == nil}
 	result := a.runSource(&command.Source, first.addRow)
 	if a.rowCount = int64(first.rowCount); query != nil && result.plan != nil { // A handler of the errors below sees both.
 		a.setFound(first.rowCount > 0)
@@ -167,7 +167,7 @@ func (a *activation) runInto(command *plpgsql.Command) outcome {
 		fail(pgerrcode.SyntaxError, "INTO used with a command that cannot return data")
 	case first.rowCount == 0 && command.IsStrict:
 		fail(pgerrcode.NoDataFound, "query returned no rows")
-	case first.rowCount > 1:
+	case first.rowCount > 1 && first.isStrict:
 		pgerror.Raise(&pgerror.Error{
 			Code: pgerrcode.TooManyRows, Message: "query returned more than one row",
 			Hint: "Make sure the query returns a single row, or use LIMIT 1.",

@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/plpgsql"
 	"regionsql/internal/sql/schema"
@@ -136,11 +137,9 @@ func (a *activation) assignRow(targets []plpgsql.Reference, row []types.Value, r
 // maxCachedConversions bounds typeCache.conversions, since each new record type adds one.
 const maxCachedConversions = 64
 
-// typeCache holds what an activation has resolved in one catalog, for one user and search path.
+// typeCache holds what an activation has resolved in scope. The next call may be that of another session.
 type typeCache struct {
-	catalog    *schema.Catalog
-	user       schema.OID
-	searchPath string
+	scope executor.Scope
 	// declaredTypes is parallel to Variables. An element is zero until it is needed.
 	declaredTypes []types.Type
 	conversions   []*conversion
@@ -154,11 +153,8 @@ type conversion struct {
 
 // refreshTypeCache precedes each use of the cache.
 func (a *activation) refreshTypeCache() {
-	x := a.executor
-	catalog, user, searchPath := x.Txn.Schema.Catalog, x.Settings.GetUser(), x.Settings.SearchPathText
-	if a.catalog != catalog || a.user != user || a.searchPath != searchPath {
-		a.catalog, a.user, a.searchPath = catalog, user, searchPath
-		a.declaredTypes, a.conversions = make([]types.Type, len(a.Variables)), nil
+	if scope := a.executor.GetScope(); a.scope != scope {
+		a.typeCache = typeCache{scope: scope, declaredTypes: make([]types.Type, len(a.Variables))}
 	}
 }
 
@@ -201,7 +197,7 @@ func (a *activation) convert(value types.Value, source, target types.Type) types
 
 func (a *activation) convertDifferent(value types.Value, source, target types.Type) types.Value {
 	if source.IsExactly(target) || source.Is(target) && target.Modifier < 0 && !target.HasDomain() {
-		return value
+		return a.convertVersion(value, source, target)
 	}
 	if source.IsComposite() && target.IsNamedComposite() && !source.Is(target) {
 		if record := value.Record(); record != nil {

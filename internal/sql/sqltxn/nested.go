@@ -1,6 +1,11 @@
 package sqltxn
 
 import (
+	"errors"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 )
@@ -32,6 +37,22 @@ func (t *Transaction) PrepareNestedStatement(isVolatile bool) error {
 	err := t.execution.Txn.RequireSnapshot(t.execution.Ctx, kv.CurrentSnapshot)
 	t.isSnapshotOutdated = err != nil
 	return err
+}
+
+// CanEndWithinRequest reports whether the client's statement runs outside a block, so that a procedure may commit.
+func (t *Transaction) CanEndWithinRequest() bool {
+	return t.Request.IsSingleStatement || t.Request.IsExtended && t.phase == Implicit
+}
+
+// reportCommittedPart replaces the errors of a fault or an overload, which tell the client that nothing has committed.
+func (t *Transaction) reportCommittedPart(err error) error {
+	failure, hasCode := errors.AsType[*pgerror.Error](err)
+	if !t.Request.HasCommittedPart || !hasCode || failure.IsRaised {
+		return err
+	} else if code := failure.Code; code != pgerror.RegionUnavailable && code != pgerrcode.AdminShutdown && !pgerrcode.IsInsufficientResources(code) {
+		return err
+	}
+	return pgerror.New(pgerrcode.StatementCompletionUnknown, "the procedure has committed, and then failed with %s: %s", failure.Code, failure.Message)
 }
 
 // RunAfterCommit runs attempt as a statement of its own, for a procedure that has ended a transaction and so cannot

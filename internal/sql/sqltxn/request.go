@@ -12,12 +12,14 @@ import (
 type Request struct {
 	// IsSingleStatement is set if an implicit transaction both begins and commits with the statement.
 	IsSingleStatement bool
+	// IsExtended is set for a message of the extended protocol, whose implicit transaction is not a block.
+	IsExtended bool
 	// IsLocal forbids forwarding, and IsIrreversible a further attempt.
 	IsLocal, IsIrreversible bool
 	// ForbidsSpeculation is set once the statement has failed while it assumed keys to be free.
 	ForbidsSpeculation bool
-	// HasEndedTransaction is set once a procedure has committed or rolled back.
-	HasEndedTransaction bool
+	// HasEndedTransaction is set once a procedure has committed or rolled back, and HasCommittedPart once it has committed.
+	HasEndedTransaction, HasCommittedPart bool
 	// Receipt is set for a statement that another gateway has forwarded.
 	Receipt *kv.Receipt
 	History

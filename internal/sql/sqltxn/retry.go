@@ -112,7 +112,7 @@ func (t *Transaction) EndAttempts(err error) error {
 		t.Locks.ReleaseRetainedLocks()
 	}
 	if err != nil {
-		err = t.Schema.describeConflict(err)
+		err = t.reportCommittedPart(t.Schema.describeConflict(err))
 		t.maybeDelayDeadlockVictim(err)
 	}
 	return err

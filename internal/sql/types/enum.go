@@ -38,6 +38,17 @@ func findRank(labels []EnumLabel, rank int64) (index int, found bool) {
 	return slices.BinarySearchFunc(labels, rank, func(label EnumLabel, rank int64) int { return cmp.Compare(label.Rank, rank) })
 }
 
+// ConvertLabel converts v between source and target, which are versions of one enum. Only an added label changes ranks.
+func ConvertLabel(v Value, source, target Type) Value {
+	old, current := source.ListLabels(), target.ListLabels()
+	if position, isKnown := findRank(old, v.first); isKnown && len(old) != len(current) {
+		if index := FindLabel(current, old[position].Text); index >= 0 {
+			return NewInt(current[index].Rank)
+		}
+	}
+	return v
+}
+
 // HasUnknownLabel reports whether v contains an enum value that the definitions in t lack.
 func HasUnknownLabel(t Type, v Value) bool {
 	if v.kind == IntKind && t.IsEnum() {

@@ -35,3 +35,32 @@ CREATE INDEX ON owned (reset_role(id))
 --> ERROR 42501: cannot set parameter "role" within security-definer function
 ROLLBACK
 --> ROLLBACK
+
+-- A function of a schema change cannot write the rows that it passes over. PostgreSQL has other errors, or misses the rows.
+CREATE TABLE categories (id int PRIMARY KEY)
+--> CREATE TABLE
+INSERT INTO categories VALUES (5)
+--> INSERT 0 1
+CREATE FUNCTION ensure_root() RETURNS int LANGUAGE sql AS 'INSERT INTO categories VALUES (0) ON CONFLICT DO NOTHING; SELECT 0'
+--> CREATE FUNCTION
+ALTER TABLE categories ADD COLUMN parent_id int NOT NULL DEFAULT ensure_root()
+--> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
+ALTER TABLE categories ADD CHECK (id > ensure_root())
+--> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
+CREATE DOMAIN positive AS int
+--> CREATE DOMAIN
+ALTER TABLE categories ADD COLUMN rank positive
+--> ALTER TABLE
+ALTER DOMAIN positive ADD CHECK (VALUE > ensure_root())
+--> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
+SELECT * FROM categories
+--> 5 | NULL
+
+-- No handler hides that an online schema change lacks the client's session.
+CREATE FUNCTION try_setting(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+  PERFORM set_config('DateStyle', 'ISO, DMY', true); RETURN $1; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$
+--> CREATE FUNCTION
+ALTER TABLE categories ADD COLUMN copy int GENERATED ALWAYS AS (try_setting(id)) STORED
+--> ERROR 0A000: a function that needs the client's session in an online schema change is not supported
+SELECT * FROM categories
+--> 5 | NULL

@@ -1,0 +1,107 @@
+-- A stable function sees what its volatile caller has written, from every position of that.
+CREATE TABLE bookings (id int PRIMARY KEY, is_pinned bool NOT NULL DEFAULT false $LOCALITY
+--> CREATE TABLE
+CREATE FUNCTION count_stable() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM bookings'
+--> CREATE FUNCTION
+CREATE FUNCTION count_indirectly() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN count_stable(); END'
+--> CREATE FUNCTION
+CREATE FUNCTION add_booking() RETURNS bigint LANGUAGE sql AS $$
+  INSERT INTO bookings (id) SELECT coalesce(max(id), 0) + 1 FROM bookings; SELECT count_stable() $$
+--> CREATE FUNCTION
+CREATE PROCEDURE get_one(OUT one int) LANGUAGE plpgsql AS 'BEGIN one := 1; END'
+--> CREATE PROCEDURE
+SELECT add_booking(), count_stable(), add_booking(), count_indirectly()
+--> 1 | 0 | 2 | 0
+DO $$ DECLARE n bigint; i int; BEGIN
+  PERFORM add_booking(); n := count_stable(); RAISE NOTICE 'assignment %', n;
+  PERFORM add_booking(); RAISE NOTICE 'indirect %', count_indirectly();
+  RAISE NOTICE 'one expression %', ARRAY[count_stable(), add_booking(), count_stable()];
+  WHILE count_stable() < 7 AND n < 100 LOOP n := n + 1; PERFORM add_booking(); END LOOP;
+  FOR n IN SELECT count_stable() FROM bookings LIMIT 2 LOOP PERFORM add_booking(); RAISE NOTICE 'loop % %', n, count_stable(); END LOOP;
+  CALL get_one(i); PERFORM add_booking(); RAISE NOTICE 'after a call %', count_stable();
+  BEGIN PERFORM add_booking(); n := 1 / (count_stable() - 11); EXCEPTION WHEN division_by_zero THEN RAISE NOTICE 'handler %', count_stable(); END;
+  END $$
+--> NOTICE: assignment 3
+--> NOTICE: indirect 4
+--> NOTICE: one expression {4,5,4}
+--> NOTICE: loop 7 8
+--> NOTICE: loop 7 9
+--> NOTICE: after a call 10
+--> NOTICE: handler 10
+--> DO
+CREATE FUNCTION check_capacity() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF count_stable() > 12 THEN RAISE 'bookings has % rows', count_stable(); END IF; RETURN NEW; END $$
+--> CREATE FUNCTION
+CREATE TRIGGER check_capacity AFTER INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION check_capacity()
+--> CREATE TRIGGER
+INSERT INTO bookings (id) SELECT generate_series(11, 15)
+--> ERROR P0001: bookings has 15 rows
+CREATE OR REPLACE TRIGGER check_capacity BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION check_capacity()
+--> CREATE TRIGGER
+INSERT INTO bookings (id) SELECT generate_series(11, 15)
+--> ERROR P0001: bookings has 13 rows
+DROP TRIGGER check_capacity ON bookings
+--> DROP TRIGGER
+
+-- A volatile function in a filter sees the rows that its statement has changed so far.
+CREATE FUNCTION count_volatile() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM bookings'
+--> CREATE FUNCTION
+CREATE FUNCTION count_pinned() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM bookings WHERE is_pinned'
+--> CREATE FUNCTION
+UPDATE bookings SET is_pinned = true WHERE count_pinned() < 3
+--> UPDATE 3
+WITH pinned AS (UPDATE bookings SET is_pinned = true WHERE NOT is_pinned AND count_pinned() < 5 RETURNING id) SELECT count(*) FROM pinned
+--> 2
+DELETE FROM bookings WHERE count_volatile() > 6
+--> DELETE 4
+DELETE FROM bookings WHERE id > 0 AND (SELECT count_volatile() + 0 * id) > 4
+--> DELETE 2
+INSERT INTO bookings (id) SELECT id + 100 FROM bookings WHERE count_volatile() < 6
+--> INSERT 0 2
+INSERT INTO bookings (id) SELECT id FROM generate_series(201, 210) id WHERE count_volatile() < 8
+--> INSERT 0 2
+
+-- A function is called for each row for which PostgreSQL calls it.
+CREATE SEQUENCE calls
+--> CREATE SEQUENCE
+DO $$ DECLARE drawn int; row_count int; BEGIN
+  EXECUTE 'SELECT nextval(''calls'') FROM bookings' INTO drawn; GET DIAGNOSTICS row_count = ROW_COUNT;
+  RAISE NOTICE '% % %', drawn, row_count, currval('calls'); END $$
+--> NOTICE: 1 8 8
+--> DO
+SELECT nextval('calls') FROM bookings ORDER BY id LIMIT 2 OFFSET 1
+--> 10
+--> 11
+SELECT id, nextval('calls') FROM generate_series(1, 5) id ORDER BY id DESC OFFSET 3
+--> 2 | 15
+--> 1 | 16
+SELECT n, drawn FROM generate_series(1, 3) n, ROWS FROM (nextval('calls'), abs(n)) AS f (drawn, magnitude)
+--> 1 | 17
+--> 2 | 17
+--> 3 | 17
+
+-- RETURN NEXT expands a NULL of a composite type.
+CREATE TYPE pair AS (a int, b int)
+--> CREATE TYPE
+CREATE FUNCTION list_pairs() RETURNS SETOF pair LANGUAGE plpgsql AS $$ DECLARE item pair; BEGIN RETURN NEXT item; END $$
+--> CREATE FUNCTION
+SELECT to_jsonb(list_pairs())
+--> {"a": null, "b": null}
+
+-- No BEFORE UPDATE trigger sees what an earlier one has assigned to a generated column.
+CREATE TABLE prices (id int, gross int GENERATED ALWAYS AS (id * 2) STORED, observed int)
+--> CREATE TABLE
+CREATE FUNCTION assign_gross() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.gross := 99; RETURN NEW; END $$
+--> CREATE FUNCTION
+CREATE FUNCTION copy_gross() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.observed := NEW.gross; RETURN NEW; END $$
+--> CREATE FUNCTION
+CREATE TRIGGER assign_gross BEFORE INSERT OR UPDATE ON prices FOR EACH ROW EXECUTE FUNCTION assign_gross()
+--> CREATE TRIGGER
+CREATE TRIGGER copy_gross BEFORE INSERT OR UPDATE ON prices FOR EACH ROW EXECUTE FUNCTION copy_gross()
+--> CREATE TRIGGER
+INSERT INTO prices (id) VALUES (1) RETURNING *
+--> 1 | 2 | 99
+--> INSERT 0 1
+UPDATE prices SET id = 2 RETURNING *
+--> 2 | 4 | NULL
+--> UPDATE 1

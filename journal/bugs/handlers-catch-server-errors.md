@@ -1,0 +1,13 @@
+# Handlers caught the server's errors, and leaked their own
+
+Found by three models that tested 0.4.0. In 57 of 100 calls that timed out, the client got the `23505` that the function handles, which means "already stored".
+`WHEN OTHERS` caught a job's lack of a session, so a rewrite stored NULL. It caught `58R01`, so a statement waited 19 s with an `unavailable_timeout` of 2 s.
+
+**Cause.** `IsCatchable` mixed two questions: whether the error is a result of the data, and whether the statement may continue.
+
+**Fix.** The first depends only on the error: classes `40`, `53`, `57` and `58`, corruption and the absent session are never caught, unless `RAISE` made them.
+If the statement was interrupted, `RunInSubtransaction` returns the interruption instead of the error.
+
+**Cost.** A handler can no longer substitute a value for an unreachable region's.
+
+**Test.** `TestStatementTimeoutEndsNestedStatementsDespiteAHandler`, `TestUnreachableRegionEndsARoutine`, and `differences.sql` in `internal/sql/routine`.

@@ -1,0 +1,17 @@
+# A function missed the writes of its caller
+
+Found by three models that tested 0.4.0. A trigger that checked the stock with a `STABLE` function allowed 8 reservations of 5 units.
+The same call missed the commit of an advisory lock's previous holder, and `DELETE ... WHERE count_rows() > 4` deleted all 10 rows.
+
+**Cause.** An expression without a subquery is evaluated without a frame, so its stable callee inherited the view of the client's statement.
+A mutation read its source in batches, so a volatile filter ran for all rows before the first write. A function of a schema change could insert behind the position of its pass.
+
+**Fix.** `Call.NeedsView` is set while a volatile routine is between statements. `runInNewFrame`, which starts every nested statement, then flushes and takes a new view.
+An expression that calls both a stable and a volatile routine gets a frame of its own. The source of a mutation that calls a volatile routine yields one row at a time.
+A write to a table whose rows a schema change is processing gets `55006`.
+
+**Rejected.** A frame for every expression with a call would flush for each call of a function that reads nothing.
+
+**Cost.** A mutation whose source calls a volatile routine locks its rows one by one. Other statements are unchanged.
+
+**Test.** `visibility.sql`, `differences.sql` and `TestStableCallSeesTheCommitOfThePreviousLockHolder` in `internal/sql/routine`.

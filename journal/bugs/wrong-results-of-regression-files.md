@@ -1,0 +1,12 @@
+# Wrong results for a JSON null, a domain and skipped rows
+
+Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| With a GIN index, `$.a == null` matched no row | The literal's token included its text, and that of a stored null has none. Stored entries are right | `inverted_indexes.sql` |
+| A parameter of a domain over `varchar(2)` stored `USA`, or was truncated | `Bind` dropped the modifier, and an untyped parameter took an explicit cast | `TestParameterOfADomainGetsItsModifier`, `domains.sql` |
+| `EXECUTE ... INTO` and `OFFSET` skipped calls of a volatile function | The first stopped after one row, and the second preceded the projection | `visibility.sql` |
+| An uncorrelated call in a correlated `ROWS FROM` ran for each outer row | All calls were opened again | `visibility.sql` |
+| `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |
+| `has_table_privilege` was true for `pg_authid` | All virtual tables counted as readable. Reading it was refused correctly | `catalogs.sql` |
