@@ -94,6 +94,7 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 		return err
 	}
 	destroyed, running := plan.listDestroyedGroups(view)
+	start.FinalReports = plan.listFinalReports(view)
 	start.LostGroups, start.Topology = destroyed, codec.Append(nil, view.Merge(s.PlanFences(view, running)...))
 	if err := s.callNodes(ctx, nodeStates{source}, start); err != nil {
 		return err
@@ -178,8 +179,9 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		s.Registry.Merge(view.ListRecords()...) // liftGlobalFence passes them on.
-		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecoveryEntry(incoming.LostGroups, fence.Time))
+		finalFrontiers := s.computeFinalFrontiers(incoming.FinalReports) // The fences in view would freeze them.
+		s.Registry.Merge(view.ListRecords()...)                          // liftGlobalFence passes them on.
+		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecoveryEntry(incoming.LostGroups, fence.Time, finalFrontiers))
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:

@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -25,6 +26,10 @@ func encodeRequest(r *request) ([]byte, error) {
 	for id, timestamp := range r.Commits {
 		message.Commits = append(message.Commits, &recoverypb.Outcome{Id: encodeAttemptID(id), CommitTimestamp: int64(timestamp)})
 	}
+	for _, report := range r.FinalReports {
+		message.FinalReports = append(message.FinalReports,
+			&recoverypb.WitnessReport{Group: uint32(report.Group), Node: uint32(report.Node), Closed: int64(report.Closed)})
+	}
 	return proto.Marshal(message)
 }
 
@@ -41,6 +46,10 @@ func decodeRequest(data []byte) (*request, error) {
 	}
 	for _, outcome := range m.Commits {
 		r.Commits[decodeAttemptID(outcome.Id)] = hlc.Timestamp(outcome.CommitTimestamp)
+	}
+	for _, report := range m.FinalReports {
+		witness := frontier.Witness{Group: clusterid.GroupID(report.Group), Node: clusterid.NodeID(report.Node)}
+		r.FinalReports = append(r.FinalReports, frontier.Report{Witness: witness, Closed: hlc.Timestamp(report.Closed)})
 	}
 	return r, err
 }

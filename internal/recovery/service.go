@@ -21,6 +21,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -101,6 +102,8 @@ type request struct {
 	Global     globalRecords
 	// Topology is an encoded topology.Topology, as in reply.
 	Topology []byte
+	// FinalReports is an argument of stepStartGlobalLog.
+	FinalReports []frontier.Report
 }
 
 type reply struct {

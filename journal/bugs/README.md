@@ -445,3 +445,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A variable had the type of another session, or an outdated one](variables-keep-other-types.md) | Pooled activations use the key of plans; variables follow `ALTER TYPE` |
 | [A procedure could not commit in a pipeline, and hid its commits](procedure-commits-in-pipeline.md) | `2D000` for `executemany`; `58R01` after a commit |
 | [Wrong results for a JSON null, a domain and skipped rows](wrong-results-of-regression-files.md) | Small differences from PostgreSQL |
+| [A reboot during the loss of a region discarded region-durable commits](reboot-drops-durable-commits.md) | A global recovery logs the frontier that the gateways had computed |

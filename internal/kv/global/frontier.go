@@ -180,10 +180,10 @@ func (r *recoveryCommand) Code(c *codec.Codec) {
 }
 
 // EncodeRecoveryEntry returns the entry that a recovery of the global group adds to the surviving log, before that has
-// a leader. It freezes the frontiers of the regions of lostGroups until each of those has a recovery point (X5), and
-// records the time from the log's closed timestamp to fencedAt as a frontier.LostPeriod. The entry is idempotent.
-func EncodeRecoveryEntry(lostGroups []clusterid.GroupID, fencedAt hlc.Timestamp) []byte {
-	return replica.EncodeCommand(nil, &recoveryCommand{lostGroups, fencedAt})
+// a leader. It logs raised, freezes the frontiers of the regions of lostGroups until each of those has a recovery point (X5),
+// and records the time from the log's closed timestamp to fencedAt as a frontier.LostPeriod. The entry is idempotent.
+func EncodeRecoveryEntry(lostGroups []clusterid.GroupID, fencedAt hlc.Timestamp, raised frontier.Regions) []byte {
+	return replica.EncodeCommand(replica.EncodeCommand(nil, &frontierCommand{raised}), &recoveryCommand{lostGroups, fencedAt})
 }
 
 // GetExports returns the applied state of the exports. It only reads.

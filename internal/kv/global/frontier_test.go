@@ -40,7 +40,7 @@ func TestX5GlobalRecoveryFreezesTheFrontierAcrossARestart(t *testing.T) {
 
 	leader.StopLeading()
 	for range 2 {
-		entry, err := leader.DecodeEntry(EncodeRecoveryEntry([]clusterid.GroupID{participantGroup}, 190))
+		entry, err := leader.DecodeEntry(EncodeRecoveryEntry([]clusterid.GroupID{participantGroup}, 190, nil))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -36,6 +36,7 @@ type Request struct {
 	FirstIndex    uint64                 `protobuf:"varint,10,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	Global        *GlobalRecords         `protobuf:"bytes,11,opt,name=global,proto3" json:"global,omitempty"`
 	Topology      []byte                 `protobuf:"bytes,12,opt,name=topology,proto3" json:"topology,omitempty"`
+	FinalReports  []*WitnessReport       `protobuf:"bytes,13,rep,name=final_reports,json=finalReports,proto3" json:"final_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,74 @@ func (x *Request) GetTopology() []byte {
 	return nil
 }
 
+func (x *Request) GetFinalReports() []*WitnessReport {
+	if x != nil {
+		return x.FinalReports
+	}
+	return nil
+}
+
+// WitnessReport is frontier.Report.
+type WitnessReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Closed        int64                  `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WitnessReport) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
 // Reply is recovery.reply.
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -172,7 +241,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +253,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +266,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1}
+	return file_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reply) GetFailure() string {
@@ -275,7 +344,7 @@ type AttemptID struct {
 
 func (x *AttemptID) Reset() {
 	*x = AttemptID{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +356,7 @@ func (x *AttemptID) String() string {
 func (*AttemptID) ProtoMessage() {}
 
 func (x *AttemptID) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +369,7 @@ func (x *AttemptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptID.ProtoReflect.Descriptor instead.
 func (*AttemptID) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AttemptID) GetGateway() uint32 {
@@ -335,7 +404,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +416,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +429,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outcome) GetId() *AttemptID {
@@ -394,7 +463,7 @@ type AttemptSummary struct {
 
 func (x *AttemptSummary) Reset() {
 	*x = AttemptSummary{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +475,7 @@ func (x *AttemptSummary) String() string {
 func (*AttemptSummary) ProtoMessage() {}
 
 func (x *AttemptSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +488,7 @@ func (x *AttemptSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptSummary.ProtoReflect.Descriptor instead.
 func (*AttemptSummary) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AttemptSummary) GetId() *AttemptID {
@@ -494,7 +563,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +575,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +588,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Transfer) GetMoveId() uint64 {
@@ -586,7 +655,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +667,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +680,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replay) GetId() uint64 {
@@ -668,7 +737,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +749,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +762,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogSegment) GetNode() uint32 {
@@ -728,7 +797,7 @@ type GlobalRecords struct {
 
 func (x *GlobalRecords) Reset() {
 	*x = GlobalRecords{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +809,7 @@ func (x *GlobalRecords) String() string {
 func (*GlobalRecords) ProtoMessage() {}
 
 func (x *GlobalRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +822,7 @@ func (x *GlobalRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalRecords.ProtoReflect.Descriptor instead.
 func (*GlobalRecords) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GlobalRecords) GetFenceRow() []byte {
@@ -784,7 +853,7 @@ type OwnedSpan struct {
 
 func (x *OwnedSpan) Reset() {
 	*x = OwnedSpan{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +865,7 @@ func (x *OwnedSpan) String() string {
 func (*OwnedSpan) ProtoMessage() {}
 
 func (x *OwnedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +878,7 @@ func (x *OwnedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnedSpan.ProtoReflect.Descriptor instead.
 func (*OwnedSpan) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OwnedSpan) GetStart() []byte {
@@ -862,7 +931,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +943,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +956,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeState) GetId() uint32 {
@@ -955,7 +1024,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1036,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1049,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{11}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaState) GetIsFenced() bool {
@@ -1096,7 +1165,7 @@ type WitnessedLog struct {
 
 func (x *WitnessedLog) Reset() {
 	*x = WitnessedLog{}
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1177,7 @@ func (x *WitnessedLog) String() string {
 func (*WitnessedLog) ProtoMessage() {}
 
 func (x *WitnessedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1190,7 @@ func (x *WitnessedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedLog.ProtoReflect.Descriptor instead.
 func (*WitnessedLog) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{12}
+	return file_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessedLog) GetRanges() []*LogRange {
@@ -1179,7 +1248,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1260,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1273,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{13}
+	return file_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRange) GetFirstIndex() uint64 {
@@ -1239,7 +1308,7 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\x12regionsql.recovery\"\xb9\x03\n" +
+	"\x0erecovery.proto\x12\x12regionsql.recovery\"\x81\x04\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1255,7 +1324,12 @@ const file_recovery_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"firstIndex\x129\n" +
 	"\x06global\x18\v \x01(\v2!.regionsql.recovery.GlobalRecordsR\x06global\x12\x1a\n" +
-	"\btopology\x18\f \x01(\fR\btopology\"\xfa\x02\n" +
+	"\btopology\x18\f \x01(\fR\btopology\x12F\n" +
+	"\rfinal_reports\x18\r \x03(\v2!.regionsql.recovery.WitnessReportR\ffinalReports\"Q\n" +
+	"\rWitnessReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\x03R\x06closed\"\xfa\x02\n" +
 	"\x05Reply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x121\n" +
 	"\x04node\x18\x02 \x01(\v2\x1d.regionsql.recovery.NodeStateR\x04node\x12@\n" +
@@ -1377,48 +1451,50 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_recovery_proto_goTypes = []any{
 	(*Request)(nil),        // 0: regionsql.recovery.Request
-	(*Reply)(nil),          // 1: regionsql.recovery.Reply
-	(*AttemptID)(nil),      // 2: regionsql.recovery.AttemptID
-	(*Outcome)(nil),        // 3: regionsql.recovery.Outcome
-	(*AttemptSummary)(nil), // 4: regionsql.recovery.AttemptSummary
-	(*Transfer)(nil),       // 5: regionsql.recovery.Transfer
-	(*Replay)(nil),         // 6: regionsql.recovery.Replay
-	(*LogSegment)(nil),     // 7: regionsql.recovery.LogSegment
-	(*GlobalRecords)(nil),  // 8: regionsql.recovery.GlobalRecords
-	(*OwnedSpan)(nil),      // 9: regionsql.recovery.OwnedSpan
-	(*NodeState)(nil),      // 10: regionsql.recovery.NodeState
-	(*ReplicaState)(nil),   // 11: regionsql.recovery.ReplicaState
-	(*WitnessedLog)(nil),   // 12: regionsql.recovery.WitnessedLog
-	(*LogRange)(nil),       // 13: regionsql.recovery.LogRange
-	nil,                    // 14: regionsql.recovery.NodeState.ReplicasEntry
-	nil,                    // 15: regionsql.recovery.NodeState.LogsEntry
+	(*WitnessReport)(nil),  // 1: regionsql.recovery.WitnessReport
+	(*Reply)(nil),          // 2: regionsql.recovery.Reply
+	(*AttemptID)(nil),      // 3: regionsql.recovery.AttemptID
+	(*Outcome)(nil),        // 4: regionsql.recovery.Outcome
+	(*AttemptSummary)(nil), // 5: regionsql.recovery.AttemptSummary
+	(*Transfer)(nil),       // 6: regionsql.recovery.Transfer
+	(*Replay)(nil),         // 7: regionsql.recovery.Replay
+	(*LogSegment)(nil),     // 8: regionsql.recovery.LogSegment
+	(*GlobalRecords)(nil),  // 9: regionsql.recovery.GlobalRecords
+	(*OwnedSpan)(nil),      // 10: regionsql.recovery.OwnedSpan
+	(*NodeState)(nil),      // 11: regionsql.recovery.NodeState
+	(*ReplicaState)(nil),   // 12: regionsql.recovery.ReplicaState
+	(*WitnessedLog)(nil),   // 13: regionsql.recovery.WitnessedLog
+	(*LogRange)(nil),       // 14: regionsql.recovery.LogRange
+	nil,                    // 15: regionsql.recovery.NodeState.ReplicasEntry
+	nil,                    // 16: regionsql.recovery.NodeState.LogsEntry
 }
 var file_recovery_proto_depIdxs = []int32{
-	3,  // 0: regionsql.recovery.Request.commits:type_name -> regionsql.recovery.Outcome
-	5,  // 1: regionsql.recovery.Request.transfer:type_name -> regionsql.recovery.Transfer
-	6,  // 2: regionsql.recovery.Request.replay:type_name -> regionsql.recovery.Replay
-	8,  // 3: regionsql.recovery.Request.global:type_name -> regionsql.recovery.GlobalRecords
-	10, // 4: regionsql.recovery.Reply.node:type_name -> regionsql.recovery.NodeState
-	4,  // 5: regionsql.recovery.Reply.summaries:type_name -> regionsql.recovery.AttemptSummary
-	9,  // 6: regionsql.recovery.Reply.owned:type_name -> regionsql.recovery.OwnedSpan
-	9,  // 7: regionsql.recovery.Reply.released:type_name -> regionsql.recovery.OwnedSpan
-	2,  // 8: regionsql.recovery.Outcome.id:type_name -> regionsql.recovery.AttemptID
-	2,  // 9: regionsql.recovery.AttemptSummary.id:type_name -> regionsql.recovery.AttemptID
-	7,  // 10: regionsql.recovery.Replay.segments:type_name -> regionsql.recovery.LogSegment
-	8,  // 11: regionsql.recovery.NodeState.global:type_name -> regionsql.recovery.GlobalRecords
-	14, // 12: regionsql.recovery.NodeState.replicas:type_name -> regionsql.recovery.NodeState.ReplicasEntry
-	15, // 13: regionsql.recovery.NodeState.logs:type_name -> regionsql.recovery.NodeState.LogsEntry
-	13, // 14: regionsql.recovery.WitnessedLog.ranges:type_name -> regionsql.recovery.LogRange
-	11, // 15: regionsql.recovery.NodeState.ReplicasEntry.value:type_name -> regionsql.recovery.ReplicaState
-	12, // 16: regionsql.recovery.NodeState.LogsEntry.value:type_name -> regionsql.recovery.WitnessedLog
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: regionsql.recovery.Request.commits:type_name -> regionsql.recovery.Outcome
+	6,  // 1: regionsql.recovery.Request.transfer:type_name -> regionsql.recovery.Transfer
+	7,  // 2: regionsql.recovery.Request.replay:type_name -> regionsql.recovery.Replay
+	9,  // 3: regionsql.recovery.Request.global:type_name -> regionsql.recovery.GlobalRecords
+	1,  // 4: regionsql.recovery.Request.final_reports:type_name -> regionsql.recovery.WitnessReport
+	11, // 5: regionsql.recovery.Reply.node:type_name -> regionsql.recovery.NodeState
+	5,  // 6: regionsql.recovery.Reply.summaries:type_name -> regionsql.recovery.AttemptSummary
+	10, // 7: regionsql.recovery.Reply.owned:type_name -> regionsql.recovery.OwnedSpan
+	10, // 8: regionsql.recovery.Reply.released:type_name -> regionsql.recovery.OwnedSpan
+	3,  // 9: regionsql.recovery.Outcome.id:type_name -> regionsql.recovery.AttemptID
+	3,  // 10: regionsql.recovery.AttemptSummary.id:type_name -> regionsql.recovery.AttemptID
+	8,  // 11: regionsql.recovery.Replay.segments:type_name -> regionsql.recovery.LogSegment
+	9,  // 12: regionsql.recovery.NodeState.global:type_name -> regionsql.recovery.GlobalRecords
+	15, // 13: regionsql.recovery.NodeState.replicas:type_name -> regionsql.recovery.NodeState.ReplicasEntry
+	16, // 14: regionsql.recovery.NodeState.logs:type_name -> regionsql.recovery.NodeState.LogsEntry
+	14, // 15: regionsql.recovery.WitnessedLog.ranges:type_name -> regionsql.recovery.LogRange
+	12, // 16: regionsql.recovery.NodeState.ReplicasEntry.value:type_name -> regionsql.recovery.ReplicaState
+	13, // 17: regionsql.recovery.NodeState.LogsEntry.value:type_name -> regionsql.recovery.WitnessedLog
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1432,7 +1508,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
