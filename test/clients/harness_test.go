@@ -118,6 +118,17 @@ func createDatabase(t *testing.T, serverURL, name string) database {
 		"PGUSER=root", "PGPASSWORD="+password, "PGDATABASE="+name, "PGCLIENTENCODING=UTF8", "TZ=UTC")}
 }
 
+// connect returns a connection that ends with the test.
+func (d database) connect() *pgx.Conn {
+	d.t.Helper()
+	connection, err := pgx.Connect(d.t.Context(), d.address.String())
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
+}
+
 // runProgram returns the standard output of a program, which must succeed.
 func (d database) runProgram(program string, arguments ...string) string {
 	d.t.Helper()

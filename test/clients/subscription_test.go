@@ -32,6 +32,38 @@ func TestPostgresPublisher(t *testing.T) {
 	subscriber.runCommand("DROP SUBSCRIPTION documents")
 }
 
+// Each schema change commits between the snapshot of the copy and the turn of its table.
+func TestInitialCopyBesideSchemaChanges(t *testing.T) {
+	t.Parallel()
+	publisher, subscriber := createDatabase(t, postgresURL, "migrating_publisher"), createDatabase(t, clusterURL, "migrating_subscriber")
+	const createTables = "CREATE TABLE a_first (n int); CREATE TABLE orders (id int, first int, second int)"
+	subscriber.runCommand(createTables)
+	for name, change := range map[string]string{
+		"rewritten": "ALTER TABLE orders_low RENAME TO low; ALTER TABLE orders ALTER first TYPE bigint",
+		"replaced":  "ALTER TABLE orders RENAME TO old; CREATE TABLE orders AS TABLE old; ALTER PUBLICATION replaced SET TABLE a_first, orders",
+		"renamed":   "ALTER TABLE orders RENAME first TO x; ALTER TABLE orders RENAME second TO first; ALTER TABLE orders RENAME x TO second",
+		"detached":  "ALTER TABLE orders DETACH PARTITION orders_low; CREATE TABLE empty PARTITION OF orders DEFAULT",
+	} {
+		publisher.runCommand("DROP TABLE IF EXISTS a_first, orders, old, orders_low; " + createTables + ` PARTITION BY RANGE (id);
+			CREATE TABLE orders_low PARTITION OF orders FOR VALUES FROM (0) TO (9); INSERT INTO orders VALUES (1, 2, 3);
+			CREATE PUBLICATION ` + name + " FOR TABLE a_first, orders WITH (publish_via_partition_root)")
+		subscriber.runCommand("DELETE FROM orders")
+		blocker := subscriber.connect()
+		servertest.Execute(t, blocker, "BEGIN; LOCK a_first")
+		subscriber.runCommand(fmt.Sprintf("CREATE SUBSCRIPTION %s CONNECTION '%s' PUBLICATION %[1]s", name, publisher.address))
+		subscriber.waitUntilTrue("SELECT relid = 'a_first'::regclass FROM pg_stat_subscription WHERE subname = '" + name + "'")
+		publisher.runCommand("INSERT INTO orders VALUES (2, 3, 4); " + change)
+		servertest.Execute(t, blocker, "COMMIT")
+		subscriber.waitUntilTrue("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+		subscriber.waitUntilApplied(publisher, name)
+		const query = "SELECT count(*), sum(first), sum(second) FROM orders"
+		if expected, actual := publisher.runCommand(query), subscriber.runCommand(query); expected != actual {
+			t.Errorf("the subscriber has %s of the %s table, expected %s", actual, name, expected)
+		}
+		subscriber.runCommand("DROP SUBSCRIPTION " + name)
+	}
+}
+
 // subscribe returns after the initial copy. The subscription has the name of its publication.
 func (d database) subscribe(publisher database, name, options string) {
 	d.t.Helper()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,6 +155,31 @@ func (p *publisher) listTables(ctx context.Context) (names []tableName, err erro
 		names = append(names, tableName{string(row[0]), string(row[1])})
 	}
 	return names, err
+}
+
+// lockUnchangedTable keeps schema changes off table until the transaction of p ends. It returns errSnapshotOutdated if
+// one has committed since that transaction's snapshot, because PostgreSQL then reads the new table with the old snapshot,
+// in which a rewritten table is empty. current is a connection without a transaction.
+func (p *publisher) lockUnchangedTable(ctx context.Context, table tableName, current *publisher) error {
+	// LOCK TABLE would need more than the privilege to read the published columns.
+	if _, err := p.query(ctx, "SELECT FROM %s LIMIT 0", table); err != nil {
+		return err
+	}
+	// A cast to regclass would ignore the snapshot.
+	description := fmt.Sprintf(`WITH RECURSIVE tree (member) AS (
+			SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = %s AND relname = %s
+			UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+		SELECT member, relfilenode, attname FROM tree JOIN pg_class c ON c.oid = member JOIN pg_attribute ON attrelid = member
+		WHERE attnum > 0 ORDER BY member, attnum`, types.QuoteLiteral(table.namespace), types.QuoteLiteral(table.name))
+	atSnapshot, err := p.query(ctx, "%s", description)
+	if err != nil {
+		return err
+	}
+	latest, err := current.query(ctx, "%s", description)
+	if err == nil && !reflect.DeepEqual(atSnapshot, latest) {
+		return errSnapshotOutdated
+	}
+	return err
 }
 
 // describeCopy returns the published columns of table, and the statement that copies its published rows.

@@ -29,6 +29,7 @@ const catalogPollInterval = 100 * time.Millisecond
 
 var (
 	errSubscriptionChanged = errors.New("the subscription has changed")
+	errSnapshotOutdated    = errors.New("the publisher has changed the table's definition or storage since the snapshot")
 	errProgressChanged     = pgerror.New(pgerrcode.SerializationFailure, "an earlier worker of the subscription has committed")
 )
 
@@ -71,7 +72,10 @@ func (w *worker) run(parent context.Context) (err error) {
 	defer w.session.Close()
 	w.updateStatus(func(s *Status) { s.ProcessID, s.Applied = w.session.BackendPID(), w.progress.position })
 	defer w.service.removeStatus(w.subscription.OID)
-	if err = w.copyTables(ctx); err == nil {
+	for err = errSnapshotOutdated; errors.Is(err, errSnapshotOutdated); {
+		err = w.copyTables(ctx)
+	}
+	if err == nil {
 		err = w.stream(ctx, 0)
 	}
 	return cmp.Or(context.Cause(ctx), err)
@@ -215,7 +219,8 @@ func (w *worker) commitPrefix(ctx context.Context, changes []change, failedCommi
 	return w.applyBatch(ctx, batch{changes: changes[:count], end: failedCommit})
 }
 
-// copyTables copies the tables that need it from one snapshot, to which it first advances the others.
+// copyTables copies the tables that need it from one snapshot, to which it first advances the others. After
+// errSnapshotOutdated, another call copies the remaining ones.
 func (w *worker) copyTables(ctx context.Context) error {
 	var pending []*schema.Table
 	hasCopiedTables := false
@@ -247,8 +252,18 @@ func (w *worker) copyTables(ctx context.Context) error {
 	if err == nil && hasCopiedTables {
 		err = w.stream(ctx, snapshot)
 	}
+	if err != nil {
+		return err
+	}
+	current, err := w.service.connect(ctx, w.subscription)
+	if err != nil {
+		return err
+	}
+	defer current.close()
 	for i := 0; i < len(pending) && err == nil; i++ {
-		err = w.copyTable(ctx, source, pending[i], snapshot)
+		if err = source.lockUnchangedTable(ctx, getTableName(w.catalog, pending[i]), current); err == nil {
+			err = w.copyTable(ctx, source, pending[i], snapshot)
+		}
 	}
 	return err
 }
