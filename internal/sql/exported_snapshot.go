@@ -21,7 +21,8 @@ func exportSnapshot(c *builtin.Context, _ []types.Value) (_ types.Value, err err
 		return types.Null, pgerror.New(pgerrcode.ActiveSQLTransaction, "cannot export a snapshot from a subtransaction")
 	}
 	pgerror.Raise(txn.RequireSnapshot(c.Ctx, kv.SettledSnapshot))
-	// A lock would move the transaction's own snapshot, and with it the pin.
+	s.txn.KeepSnapshot()
+	// A row lock would move the transaction's own snapshot, and with it the pin.
 	exported := logical.ExportedSnapshot{Timestamp: txn.ReadTimestamp(), Database: s.database.OID}
 	pgerror.Raise(s.pinUntilEnd(exported))
 	s.txn.Request.IsIrreversible = true

@@ -446,3 +446,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A procedure could not commit in a pipeline, and hid its commits](procedure-commits-in-pipeline.md) | `2D000` for `executemany`; `58R01` after a commit |
 | [Wrong results for a JSON null, a domain and skipped rows](wrong-results-of-regression-files.md) | Small differences from PostgreSQL |
 | [A reboot during the loss of a region discarded region-durable commits](reboot-drops-durable-commits.md) | A global recovery logs the frontier that the gateways had computed |
+| [A subscription copied no row of a table that the publisher had rewritten](initial-copy-of-rewritten-table.md) | The copy continues from a new snapshot |
+| [A lock moved the snapshot of a transaction that had exported it](exporter-leaves-its-snapshot.md) | Locks keep an exported snapshot |

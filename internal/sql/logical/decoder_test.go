@@ -281,6 +281,22 @@ func TestExportedSnapshotOutlastsItsExporter(t *testing.T) {
 	})
 }
 
+func TestExporterKeepsItsSnapshotAfterALock(t *testing.T) {
+	runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		exporter, writer := cluster.Connect(1), cluster.Connect(2)
+		executeEach(t, writer, "CREATE TABLE t (n int); INSERT INTO t VALUES (0)")
+		for expected, lock := range []string{"SELECT pg_advisory_xact_lock(1)", "LOCK TABLE t IN SHARE MODE"} {
+			executeEach(t, exporter, "BEGIN", "SELECT pg_export_snapshot()")
+			executeEach(t, writer, "UPDATE t SET n = n + 1")
+			executeEach(t, exporter, lock)
+			if actual := servertest.QueryValue[int](t, exporter, "SELECT n FROM t"); actual != expected {
+				t.Errorf("after %s the exporter reads %d, expected %d", lock, actual, expected)
+			}
+			executeEach(t, exporter, "COMMIT")
+		}
+	})
+}
+
 func TestSerialRecordsAndMarkersAreNoRows(t *testing.T) {
 	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)

@@ -158,7 +158,9 @@ func (t *Transaction) LimitStaleness(bound time.Duration) time.Duration {
 	}
 	if bound > 0 && bound != r.enforcedStaleness {
 		t.hasStaleQueries = true
-		t.isSnapshotOutdated = t.HasSnapshot() && t.execution.Txn.ExceedsStaleness(bound) || t.isSnapshotOutdated
+		if t.HasSnapshot() && t.execution.Txn.ExceedsStaleness(bound) {
+			t.MarkSnapshotOutdated()
+		}
 	}
 	r.enforcedStaleness = bound
 	return bound

@@ -193,7 +193,7 @@ func (t *Transaction) UseTables(locks []sessionlock.Lock) error {
 		if err != nil {
 			return err
 		} else if hasWaited && !t.IsDumping() {
-			t.isSnapshotOutdated = true
+			t.MarkSnapshotOutdated()
 			return kv.ErrRestartStatement
 		}
 	}

@@ -105,6 +105,8 @@ type block struct {
 	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
 	// previous holder committed.
 	isSnapshotOutdated bool
+	// hasExportedSnapshot is set by KeepSnapshot.
+	hasExportedSnapshot bool
 	// hasReturnedTimestamp is set once a statement has evaluated read_timestamp().
 	hasReturnedTimestamp bool
 	// hasStaleQueries is set once a query has had a staleness bound.
@@ -219,7 +221,10 @@ func (t *Transaction) DiscardTxn() {
 
 // MarkSnapshotOutdated follows an advisory or table lock: the next statement must see what its previous holder
 // committed.
-func (t *Transaction) MarkSnapshotOutdated() { t.isSnapshotOutdated = true }
+func (t *Transaction) MarkSnapshotOutdated() { t.isSnapshotOutdated = !t.hasExportedSnapshot }
+
+// KeepSnapshot follows the export of the snapshot, which advisory and table locks then no longer move.
+func (t *Transaction) KeepSnapshot() { t.hasExportedSnapshot, t.isSnapshotOutdated = true, false }
 
 // RenewUnusedSnapshot spares a transaction that began with an advisory lock the 40001 that a schema
 // change by the previous holder would cause.

@@ -1,0 +1,9 @@
+# A lock moved the snapshot of a transaction that had exported it
+
+**Symptom.** Found by a model that tested 0.4.0. After `pg_export_snapshot()` and an advisory or table lock, the exporter read 9 and the importer 10.
+
+**Cause.** Such a lock moves the snapshot, so that its holder sees what the previous one committed. The export pinned the timestamp only for the importers.
+
+**Fix.** `MarkSnapshotOutdated` does nothing after an export. A write or a row lock still moves the snapshot, because the transaction is serializable.
+
+**Test.** `TestExporterKeepsItsSnapshotAfterALock`.
