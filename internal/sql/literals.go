@@ -56,7 +56,7 @@ func (s *Session) convertLiterals(p *prepared) bool {
 
 // getQuery returns p, which has a statement, as the executor needs it.
 func (p *prepared) getQuery() executor.Query {
-	query := executor.Query{Statement: &p.statement.Statement, LatestPlan: p.plan}
+	query := executor.Query{Statement: &p.statement.Statement, LatestPlan: p.plan, CompileArguments: p.compileArguments}
 	if p.isDescribed {
 		query.LiteralEnv = &p.literalEnv
 	}

@@ -193,7 +193,8 @@ func (p *portal) needsSnapshot() bool {
 	if p.hasRun || p.prepared == nil || p.prepared.plan == nil {
 		return false
 	}
-	return !p.prepared.plan.Writes && len(p.prepared.plan.Accesses) > 0
+	plan := p.prepared.plan
+	return !plan.Writes && plan.Command != "CALL" && plan.ReadsTables()
 }
 
 // StartBoundPortals gives each query that has been bound but not executed its snapshot, which in

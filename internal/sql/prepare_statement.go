@@ -77,42 +77,40 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 			`wrong number of parameters for prepared statement "%s": expected %d, got %d`,
 			node.Name, len(p.parameterTypes), len(node.Params))
 	}
-	if err := s.beginStatementFor(p.statement, p.getQuery().PredictEffects()); err != nil {
-		return completion{}, err
+	if len(node.Params) > 0 {
+		if s.mustStartPortalsBeforeWrite() { // An argument may write.
+			if err := s.startBoundPortals(); err != nil {
+				return completion{}, err
+			}
+		}
+		p.compileArguments = func() (*plan.Scope, []exec.Expr, error) {
+			return s.compileArguments(node.Params, p.parameterTypes, st.prepared.statement.Source)
+		}
+		defer func() { p.compileArguments = nil }()
 	}
-	values, err := s.evaluateArguments(node.Params, p.parameterTypes, st.prepared.statement.Source)
-	if err != nil {
-		return completion{}, err
-	}
-	return s.runPlanned(st, p, values)
+	return s.runPlanned(st, p, nil)
 }
 
-func (s *Session) evaluateArguments(
+func (s *Session) compileArguments(
 	arguments []*pg_query.Node, parameterTypes []types.Type, source string,
-) (values []types.Value, err error) {
+) (_ *plan.Scope, _ []exec.Expr, err error) {
 	scope, expressions := plan.NewScope(s.executor.NewEnvironment(source)), make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
 		if err := plan.CheckTypeNamespaces(&s.txn.Schema.Resolver, argument); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		t, _ := s.getCatalog().GetType(parameterTypes[i].GetCatalogOID()) // Its definition may have changed.
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if exec.Contains(expressions[i], func(e exec.Expr) bool {
 			_, isSubquery := e.(*exec.Subquery)
 			return isSubquery
 		}) {
-			return nil, pgerror.New(pgerrcode.FeatureNotSupported, "cannot use subquery in EXECUTE parameter")
+			return nil, nil, pgerror.New(pgerrcode.FeatureNotSupported, "cannot use subquery in EXECUTE parameter")
 		}
 	}
-	state, values := scope.NewState(s.execution), make([]types.Value, len(arguments))
-	for i, expression := range expressions {
-		if values[i], err = expression.Eval(state); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
+	return scope, expressions, nil
 }
 
 func (s *Session) runDeallocate(st *step, node *pg_query.DeallocateStmt) (completion, error) {

@@ -18,6 +18,7 @@ import (
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/logical"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
@@ -61,6 +62,8 @@ type prepared struct {
 	literalEnv types.Env
 	// formats are the result formats of the latest Bind. They are immutable.
 	formats Formats
+	// compileArguments is that of executor.Query while an EXECUTE runs.
+	compileArguments func() (*plan.Scope, []exec.Expr, error)
 }
 
 // Description answers a Describe message.

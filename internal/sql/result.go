@@ -177,7 +177,7 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 // maybeSettleSnapshot waits if r, the result of p, has unread rows. Its fixed snapshot may be ahead of the clock of
 // their leader, which would commit later writes below it.
 func (s *Session) maybeSettleSnapshot(r *result, p *prepared) error {
-	if r.cursor != nil && len(p.plan.Accesses) > 0 {
+	if r.cursor != nil && p.plan.ReadsTables() {
 		return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.SettledSnapshot)
 	}
 	return nil
@@ -223,7 +223,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
 	s.txn.HasSuspendedQueries = true
-	if len(p.plan.Accesses) == 0 && !p.plan.CanReadAhead() {
+	if !p.plan.ReadsTables() && !p.plan.CanReadAhead() {
 		return nil // The query reads no table, and so needs no clock wait.
 	}
 	return s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot)
@@ -257,6 +257,7 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 		options.MaxStaleness = unboundedStaleness // The bound applied at the start of the query.
 	}
 	s.txn.ContinueStatement(options)
+	s.txn.StalenessBound = r.options.MaxStaleness
 	s.execution.ReadView, s.execution.ViewCatalog = view, r.catalog
 	if origin != nil {
 		if err := s.restartResult(r, origin); err != nil {

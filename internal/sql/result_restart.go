@@ -80,7 +80,7 @@ func (s *Session) takeOutdatedOrigin(r *result) *resultOrigin {
 // restartResult replaces the unfetched rows of r, whose view is inactive. It keeps them if the second execution starts
 // with other rows than were fetched, as one of pg_stat_activity can, since a row could then be missed or repeated.
 func (s *Session) restartResult(r *result, origin *resultOrigin) error {
-	if r.cursor == nil && len(origin.statement.Accesses) > 0 {
+	if r.cursor == nil && origin.statement.ReadsTables() {
 		// pinResult has omitted this. If the snapshot moves, each read of the view must be the same at both snapshots.
 		if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot); err != nil {
 			return err

@@ -448,3 +448,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A reboot during the loss of a region discarded region-durable commits](reboot-drops-durable-commits.md) | A global recovery logs the frontier that the gateways had computed |
 | [A subscription copied no row of a table that the publisher had rewritten](initial-copy-of-rewritten-table.md) | The copy continues from a new snapshot |
 | [A lock moved the snapshot of a transaction that had exported it](exporter-leaves-its-snapshot.md) | Locks keep an exported snapshot |
+| [The reads of a function escaped the fast paths](function-reads-escape-fast-paths.md) | Oversold stock and stale cursors; one rule says what an expression may do |
+| [An argument of `EXECUTE` lost its writes](execute-argument-loses-writes.md) | It ran as a statement of its own |
+| [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |

@@ -157,6 +157,11 @@ var restartedStatements = []string{
 	"INSERT INTO parts VALUES (get_option(1)), (get_option(2))",
 	"INSERT INTO parts VALUES (get_option(7))",
 	"SELECT log_event(1), try_log_event(1), get_option(2)::quantity",
+	// Statements around a query.
+	"EXECUTE reserve (log_event(1), get_option(2))",
+	"EXECUTE list_stock (log_event(1))",
+	"DO 'BEGIN PERFORM log_event(1); UPDATE stock SET available = available - get_option(1) WHERE sku = 1; END'",
+	"COPY (SELECT log_event(sku) FROM stock) TO STDOUT",
 	// Plan choice.
 	"SELECT count(*) FROM offers WHERE category = 1 AND price > get_option(1)",
 	"SELECT count(*) FROM offers WHERE (category = 1 OR falsely_immutable(1) = 2) AND price > 198",
@@ -191,6 +196,9 @@ func TestRestartAtEachReadChangesNoResult(t *testing.T) {
 			return []string{"BEGIN; INSERT INTO events VALUES (100)", statement, "INSERT INTO events VALUES (200); COMMIT"}
 		},
 		"in a function": func(statement string) []string {
+			if strings.HasPrefix(statement, "EXECUTE") || strings.HasPrefix(statement, "COPY") { // A function cannot run these.
+				return []string{"SELECT log_event(100); " + statement}
+			}
 			returnsRows := strings.Contains(statement, "SELECT") || strings.Contains(statement, "RETURNING")
 			return []string{fmt.Sprintf("SELECT run_between_writes($$%s$$, %t)", statement, returnsRows)}
 		},
@@ -203,6 +211,8 @@ func TestRestartAtEachReadChangesNoResult(t *testing.T) {
 				servertest.Execute(t, observer, restartSchema)
 				connection := pgwiretest.Start(t, pgwiretest.Options{Engine: sql.Config{Store: store}}).Connect(t)
 				servertest.Execute(t, connection, "ANALYZE offers")
+				servertest.Execute(t, connection, `PREPARE list_stock (int) AS SELECT sku FROM stock WHERE sku > $1 ORDER BY sku;
+					PREPARE reserve (int, int) AS UPDATE stock SET available = available - $2 WHERE sku = $1`)
 				runWithRestart := func(statement string, readNumber int64) (description string) {
 					servertest.Execute(t, observer, resetRestartRows)
 					store.readsUntilRestart.Store(readNumber)

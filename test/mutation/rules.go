@@ -42,7 +42,7 @@ var mutations = slices.Concat(
 	combiningMutations,
 	sessionMutations,
 	sqlHistoryMutations, predicateMutations,
-	functionMutations,
+	functionMutations, effectMutations,
 	recoveryMutations,
 	frontierMutations,
 )

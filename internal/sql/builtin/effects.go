@@ -1,7 +1,7 @@
 package builtin
 
-// Effects is what a call of a volatile function can do besides returning a value. A signature lists them by the
-// words of effectNames, and a plan records their union.
+// Effects is what a call can do besides returning a value. A signature lists them by the words of effectNames,
+// and a plan records their union.
 type Effects uint8
 
 const (
@@ -12,20 +12,32 @@ const (
 	RunsStatements
 	// Notifies is set if the function uses the notifications of the transaction or the channels of the session.
 	Notifies
-	// onlyVaries marks a volatile function of which a client cannot observe an additional call.
-	onlyVaries
+	// Varies is an effect of every volatile function. As the only one in a signature, it says that a client cannot
+	// observe an additional call.
+	Varies
+	// ReadsTables is set if the result depends on the snapshot of the calling statement. A routine that is not volatile has
+	// it even if it is declared immutable. It may also use the connection, which a node without one refuses.
+	ReadsTables
 
 	// AllEffects are those of a function or trigger whose statements are not known.
 	AllEffects = RunsStatements | ChangesSequences | UsesAdvisoryLocks
 )
 
 var effectNames = map[string]Effects{
-	"changes_sequences": ChangesSequences, "uses_advisory_locks": UsesAdvisoryLocks, "only_varies": onlyVaries,
-	"runs_statements": AllEffects, "notifies": Notifies,
+	"changes_sequences": ChangesSequences, "uses_advisory_locks": UsesAdvisoryLocks, "only_varies": Varies,
+	"runs_statements": AllEffects, "notifies": Notifies, "reads_tables": ReadsTables,
 }
 
 // HasAny reports whether e has one of others.
 func (e Effects) HasAny(others Effects) bool { return e&others != 0 }
 
+// GetEffects returns the effects of a call of f.
+func (f *Function) GetEffects() Effects {
+	if f.Volatility == Volatile {
+		return f.Effects | Varies
+	}
+	return f.Effects
+}
+
 // IsRepeatable reports whether a client cannot observe an additional call of f.
-func (f *Function) IsRepeatable() bool { return f.Volatility != Volatile || f.Effects == onlyVaries }
+func (f *Function) IsRepeatable() bool { return f.Volatility != Volatile || f.Effects == Varies }

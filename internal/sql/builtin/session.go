@@ -21,7 +21,7 @@ func init() {
 			return types.NewString(get(c.Session)), nil
 		})
 	}
-	Define("read_timestamp() timestamptz stable", func(c *Context, _ []Value) (Value, error) {
+	Define("read_timestamp() timestamptz stable reads_tables", func(c *Context, _ []Value) (Value, error) {
 		return types.NewTimestamp(c.Session.ReadTimestamp()), nil
 	})
 	Define("pg_backend_pid() int4 stable", func(c *Context, _ []Value) (Value, error) {

@@ -38,7 +38,7 @@ func isRepeatable(expression exec.Expr) bool {
 			return false
 		}
 		_, isSubquery := e.(*exec.Subquery)
-		return isSubquery || exec.GetOwnVolatility(e) == builtin.Volatile
+		return isSubquery || exec.GetOwnEffects(e).HasAny(builtin.Varies)
 	}
 	return expression == nil || !exec.Contains(expression, hasLastingEffect)
 }

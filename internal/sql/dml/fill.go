@@ -40,6 +40,9 @@ func CanFillOnline(value exec.Expr) bool {
 	})
 	return !exec.Contains(withoutDraws, func(e exec.Expr) bool {
 		call, ok := e.(*exec.Call)
+		if !ok && exec.GetOwnEffects(e) != 0 { // The check of a domain calls a routine or a volatile function.
+			return true
+		}
 		return UsesObjectNames(e) || ok && call.Function.Volatility != builtin.Immutable &&
 			!slices.Contains(sessionIndependentFunctions, call.Function.Name)
 	})

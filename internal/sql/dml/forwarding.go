@@ -41,6 +41,6 @@ func (g *writerGroup) addInsertion(scope *plan.Scope, n *insertion) {
 	g.insertions = append(g.insertions, n)
 	if n.layout.RegionOrdinal >= 0 {
 		region := n.rows[0][n.layout.RegionOrdinal]
-		n.hasConstantRegion = !exec.NeedsPlan(region) && len(exec.CollectSlots(region)) == 0
+		n.hasConstantRegion = exec.CanEvaluateInAdvance(region)
 	}
 }

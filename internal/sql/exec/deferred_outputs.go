@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )
 
@@ -71,15 +72,10 @@ func isDeferrable(output Expr) bool {
 }
 
 func readsSnapshot(expression Expr) bool {
-	switch e := expression.(type) {
-	case *Once:
-		return readsSnapshot(e.Arguments[0])
-	case *Subquery:
-		return true
-	case *Call:
-		return e.Function.Name == "read_timestamp"
+	if once, isOnce := expression.(*Once); isOnce {
+		return readsSnapshot(once.Arguments[0])
 	}
-	return false
+	return GetOwnEffects(expression).HasAny(builtin.ReadsTables)
 }
 
 // ComputeRow returns the result row for inputRow, a row of Cursor.Next.

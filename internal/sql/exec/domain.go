@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )
 
@@ -35,6 +36,7 @@ type Validator struct {
 	// Element and the entries of Fields are nil for a part without constraints.
 	Element *Validator
 	Fields  []*Validator
+	effects builtin.Effects
 }
 
 // DomainCondition is a CHECK constraint of a domain.

@@ -208,11 +208,6 @@ func formatList(expressions []Expr, separator string) string {
 	return strings.Join(texts, separator)
 }
 
-// NeedsPlan reports whether only the operator that was planned for expression may evaluate it.
-func NeedsPlan(expression Expr) bool {
-	return IsVolatile(expression) || Contains(expression, func(e Expr) bool { _, ok := e.(*Subquery); return ok })
-}
-
 // ListReadOrdinals returns the columns that expressions read from a row of columnCount slots from firstSlot.
 func ListReadOrdinals(firstSlot, columnCount int, expressions ...Expr) (ordinals []int) {
 	for _, slot := range CollectSlots(expressions...).Intersect(NewSlotRange(firstSlot, columnCount)) {

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -180,6 +181,12 @@ func (it *aggregateIterator) addInputRows() error {
 
 // mergeParts returns the spans that the gateway must read itself.
 func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *reportRun) (localSpans []kvkey.Span, _ error) {
+	valueHash, err := report.hashSharedValues(it.s)
+	if _, isSQLError := errors.AsType[*pgerror.Error](err); isSQLError {
+		return report.unreadSpans, nil // No row may need that value.
+	} else if err != nil {
+		return nil, err
+	}
 	// The parts cannot move the snapshot or wait for it on behalf of this transaction.
 	if err := it.s.Txn.RequireSnapshot(it.s.Ctx, kv.SettledSnapshot); err != nil {
 		return nil, err
@@ -188,7 +195,7 @@ func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *r
 	spans := report.unreadSpans
 	for len(spans) > 0 && mayMerge() {
 		parts := distributor.DivideSpans(spans)
-		results, err := distributor.RunParts(report.hashPlan(), parts)
+		results, err := distributor.RunParts(report.hashPlan()+valueHash, parts)
 		spans = nil
 		for i := 0; i < len(results) && err == nil; i++ {
 			switch result := results[i]; {
@@ -231,16 +238,19 @@ func (st *Statement) getReportTemplate() *reportRun {
 	return st.reportTemplate
 }
 
-// RunReportPart aggregates the first rows of spans. The result is nil if st is not the plan of planHash.
+// RunReportPart aggregates the first rows of spans. The result is nil unless st and its shared values are those of planHash.
 func (st *Statement) RunReportPart(c *Context, parameters []types.Value, planHash uint64, spans []kvkey.Span) (_ *PartialResult, err error) {
 	defer pgerror.RecoverRaised(&err)
 	template := st.getReportTemplate()
-	if template == nil || template.hashPlan() != planHash {
+	if template == nil {
 		return nil, nil
 	}
 	s, report, aggregate := NewState(c, st.Layout), *template, *template.aggregate
 	defer c.TemporaryFiles.closeFiles(func(_ TemporaryFile, owner *State) bool { return owner == s })
 	c.Statement, s.Parameters, s.report, aggregate.saved = st, parameters, &report, report.getPartSlots()
+	if valueHash, err := template.hashSharedValues(s); err != nil || template.hashPlan()+valueHash != planHash {
+		return nil, err
+	}
 	it, deadline := aggregate.NewIterator(s).(*aggregateIterator), time.Now().Add(partDuration)
 	report.assignedSpans, report.shouldStop = spans, func([]kvkey.Span) bool { return it.isFull() || time.Now().After(deadline) }
 	if err := it.Open(); err != nil || it.overflow != nil {

@@ -10,7 +10,6 @@ type Scalar struct {
 
 // NewScalar returns nil unless st has that form, and no subquery.
 func (st *Statement) NewScalar() *Scalar {
-	isSubquery := func(e Expr) bool { _, ok := e.(*Subquery); return ok }
 	if st.Root != SingleRow || len(st.Outputs) != 1 || len(st.Accesses) > 0 || Contains(st.Outputs[0], isSubquery) {
 		return nil
 	}

@@ -53,9 +53,10 @@ type Statement struct {
 	OutputArguments []*Parameter
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
-	// HasVolatileCalls is set if it calls a volatile function. CallEffects is the union of their effects.
+	// HasVolatileCalls is set if it calls a volatile function.
 	HasVolatileCalls bool
-	CallEffects      builtin.Effects
+	// CallEffects is the union of the effects of all its calls and triggers (effects.go).
+	CallEffects builtin.Effects
 	// UnrepeatableCallCount counts the calls for which builtin.Function.IsRepeatable is false.
 	UnrepeatableCallCount int
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
@@ -90,14 +91,6 @@ type Statement struct {
 	reportTemplate *reportRun
 	cursors        sync.Pool
 }
-
-// HasNonTransactionalCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.
-func (st *Statement) HasNonTransactionalCalls() bool {
-	return st.CallEffects.HasAny(builtin.ChangesSequences | builtin.UsesAdvisoryLocks)
-}
-
-// HasAdvisoryCalls reports whether the statement takes or releases advisory locks.
-func (st *Statement) HasAdvisoryCalls() bool { return st.CallEffects.HasAny(builtin.UsesAdvisoryLocks) }
 
 // Cursor is one execution of a Statement.
 type Cursor struct {

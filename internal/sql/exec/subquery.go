@@ -165,13 +165,21 @@ func (e *Subquery) testRow(s *State, result *types.Value) error {
 	return s.CheckCancellation()
 }
 
-func (e *Subquery) searchKeptRows(s *State) (types.Value, error) {
+func (e *Subquery) getKeptRows(s *State) (*subqueryState, error) {
 	kept := GetLocal[subqueryState](s.root, e.Local)
 	if kept.execution != s.root.execution {
 		if err := e.keepRows(s.root, kept); err != nil {
-			return types.Null, err
+			return nil, err
 		}
 		kept.execution = s.root.execution
+	}
+	return kept, nil
+}
+
+func (e *Subquery) searchKeptRows(s *State) (types.Value, error) {
+	kept, err := e.getKeptRows(s)
+	if err != nil {
+		return types.Null, err
 	}
 	candidates := []*rowBuffer{&kept.rowsWithNulls, &kept.rows}
 	isHashed := e.Strategy == KeepHashedRows

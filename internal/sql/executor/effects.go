@@ -50,15 +50,21 @@ func findSyntacticEffects(st *Statement) (effects Effects) {
 	return effects
 }
 
+// convertCallEffects returns the effects that calls give any statement.
+func convertCallEffects(calls builtin.Effects) (effects Effects) {
+	effects.addIf(MayWrite, calls.HasAny(builtin.RunsStatements))
+	effects.addIf(NeedsFreshReads, calls.HasAny(builtin.ChangesSequences|builtin.UsesAdvisoryLocks))
+	return effects
+}
+
 func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
-	if compiled.CallEffects.HasAny(builtin.RunsStatements) {
-		return MayWrite | NeedsFreshReads
+	if effects = convertCallEffects(compiled.CallEffects); effects.Has(MayWrite) {
+		return effects
 	}
 	// EXPLAIN ANALYZE of a query would lose the round trips that precede the forwarding.
 	isPureQuery := compiled.Command == "SELECT" && !compiled.Writes && !compiled.HasSideEffects
-	effects = findSyntacticEffects(st) & MaySpeculate
-	effects.addIf(MayWrite, compiled.Writes)
-	effects.addIf(NeedsFreshReads, compiled.Writes || compiled.HasNonTransactionalCalls())
+	effects |= findSyntacticEffects(st) & MaySpeculate
+	effects.addIf(MayWrite|NeedsFreshReads, compiled.Writes)
 	effects.addIf(IsForwardable, (compiled.Writes || isPureQuery) && !st.IsInner && !returnsRecord(compiled))
 	effects.addIf(IsSingleUpdate, compiled.Command == "UPDATE" && len(compiled.Mutations) == 1)
 	if compiled.HasTriggers {

@@ -41,6 +41,9 @@ func getNotifications(c *builtin.Context) (*sqltxn.Notifications, error) {
 	session, ok := c.Session.(*functionSession)
 	if !ok || session.executor.Txn.GetPhase() == sqltxn.Idle {
 		return nil, pgerror.Unsupported("a notification during an online schema change")
+	} else if isForwarded := session.executor.Txn.Request.Receipt != nil; isForwarded {
+		_, err := session.executor.GetConnection() // A routine that is not volatile has hidden this call from the gateway.
+		return nil, err
 	}
 	return &session.executor.Txn.Notifications, nil
 }

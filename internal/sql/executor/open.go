@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
@@ -34,16 +35,27 @@ func (x *Executor) Open(query Query, bind Binder) (*Plan, []types.Value, error) 
 			return nil, nil, err
 		}
 		plan, values, err := bind()
-		switch {
-		case err != nil:
+		var arguments arguments
+		if err == nil && query.CompileArguments != nil {
+			arguments.scope, arguments.expressions, err = query.CompileArguments()
+		}
+		if err != nil {
 			return nil, nil, t.RetryOnFreshSchema(err)
-		case (plan.Effects^expected)&startEffects != 0, plan.Effects.Has(NeedsFreshReads) && start.Staleness > 0:
-			if expected = plan.Effects; t.Request.IsSingleStatement {
+		}
+		switch effects := plan.Effects | arguments.getEffects(); {
+		case (effects^expected)&startEffects != 0, effects.Has(NeedsFreshReads) && start.Staleness > 0:
+			if expected = effects; t.Request.IsSingleStatement {
 				t.DiscardTxn()
 			}
 			continue
 		case start.Txn.Forwardable && !x.CanForward(plan, query.LiteralEnv):
 			t.DisableForwarding()
+		}
+		if arguments.scope != nil {
+			x.Context.Statement = plan.Statement // No argument may change a table that the plan uses.
+			if values, err = arguments.evaluate(&x.Context); err != nil {
+				return nil, nil, err
+			}
 		}
 		plan, err = x.preparePlan(plan, query.LiteralEnv, values)
 		return plan, values, err
@@ -96,7 +108,7 @@ func (x *Executor) preparePlan(plan *Plan, literalEnv *types.Env, values []types
 		return nil, err
 	}
 	// A deferred move may restart the statement, which a session-level lock rules out.
-	if plan.HasAdvisoryCalls() && len(plan.Accesses) > 0 {
+	if plan.HasAdvisoryCalls() && plan.ReadsTables() {
 		return plan, c.Txn.RequireSnapshot(c.Ctx, kv.UndeferredSnapshot)
 	}
 	return plan, nil
@@ -110,6 +122,9 @@ func (x *Executor) checkPlan(plan *Plan, valueCount int) error {
 		return x.Txn.RetryOnFreshSchema(plan.denial)
 	case plan.Effects.Has(NeedsFreshReads) && plan.Source.MaxStaleness != "":
 		return NewMisplacedHintError()
+	case plan.Source.MaxStaleness != "" && x.Context.Depth > 0 && x.Txn.StalenessBound > 0:
+		bound, _ := settings.ParseDuration(plan.Source.MaxStaleness) // An invalid bound is zero.
+		return x.Txn.RestartUnlessWithin(bound)
 	case plan.Writes && plan.Command == "SELECT":
 		return x.Txn.CheckWritable("SELECT that writes or locks rows")
 	case plan.Writes:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/sqltxn"
@@ -34,6 +35,8 @@ type Query struct {
 	LatestPlan *Plan
 	// LiteralEnv, unless nil, has the settings and the transaction time with which the statement was prepared.
 	LiteralEnv *types.Env
+	// CompileArguments, unless nil, returns the expressions that replace the parameter values of a Binder.
+	CompileArguments func() (*plan.Scope, []exec.Expr, error)
 }
 
 // PredictEffects guesses the effects of the next plan, on which the way to read the schema depends.

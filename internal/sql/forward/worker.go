@@ -32,7 +32,8 @@ type worker struct {
 	decline       func()
 	timer         *time.Timer
 	hasTimerFired bool
-	// encodedSettings are those of the previous request, which the next one usually repeats.
+	// settings are those of the previous request, which the next one usually repeats.
+	settings        *settings.Values
 	encodedSettings []byte
 
 	// receipt names the request, or all those of its batch.
@@ -137,14 +138,14 @@ func (w *worker) runRequest(encoded []byte) (err error) {
 // adoptSession gives the executor the state of the client's session, and reports whether that is valid.
 func (w *worker) adoptSession() bool {
 	x, request := w.executor, &w.request
-	if !bytes.Equal(request.settings, w.encodedSettings) {
+	if w.settings == nil || !bytes.Equal(request.settings, w.encodedSettings) {
 		shipped, err := settings.Decode(request.settings)
 		if err != nil {
 			return false
 		}
-		x.Settings.Replace(shipped, shipped)
-		w.encodedSettings = bytes.Clone(request.settings)
+		w.settings, w.encodedSettings = shipped, bytes.Clone(request.settings)
 	}
+	x.Settings.Adopt(w.settings)
 	x.SetDatabase(request.database)
 	x.Txn.ProcessID, x.OriginRegion = request.pid, w.node.executors.Store.GetRegionName(request.gatewayRegion)
 	x.Txn.Waits.Unavailable = request.getUnavailableTime(x.Settings.UnavailableTimeout)

@@ -12,13 +12,13 @@ import (
 type Assumptions struct {
 	conditions []exec.Expr
 	results    []bool
-	localCount int
+	layout     exec.Layout
 }
 
 // HoldFor reports whether each condition has its assumed result.
 func (a *Assumptions) HoldFor(arguments Arguments) bool {
 	for i, condition := range a.conditions {
-		value, isKnown := evaluator{arguments, a.localCount}.evaluate(condition)
+		value, isKnown := evaluator{arguments, a.layout}.evaluate(condition)
 		if !isKnown || value.Bool() != a.results[i] {
 			return false
 		}
@@ -29,7 +29,7 @@ func (a *Assumptions) HoldFor(arguments Arguments) bool {
 // assumeCondition decides a condition that depends on nothing but the parameters, if their values are known.
 func (c *compiler) assumeCondition(condition exec.Expr) (isTrue, isKnown bool) {
 	isMutable := func(e exec.Expr) bool { return exec.GetOwnVolatility(e) != builtin.Immutable }
-	if !exec.IsStatementConstant(condition) || exec.Contains(condition, isMutable) {
+	if !exec.CanEvaluateInAdvance(condition) || exec.Contains(condition, isMutable) {
 		return false, false
 	}
 	value, isKnown := c.newEvaluator().evaluate(condition)
@@ -41,7 +41,7 @@ func (c *compiler) assumeCondition(condition exec.Expr) (isTrue, isKnown bool) {
 	if isKnown && !slices.Contains(assumptions.conditions, condition) {
 		assumptions.conditions = append(assumptions.conditions, condition)
 		assumptions.results = append(assumptions.results, value.Bool())
-		assumptions.localCount = c.statement.Layout.LocalCount
+		assumptions.layout = c.statement.Layout
 	}
 	return value.Bool(), isKnown
 }

@@ -71,6 +71,7 @@ func (c *compiler) compileValidator(t types.Type) *exec.Validator {
 	if !hasConstraint && validator.Element == nil {
 		return nil
 	}
+	validator.ComputeEffects()
 	return validator
 }
 

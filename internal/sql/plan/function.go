@@ -67,9 +67,9 @@ func (s *Scope) selectFunction(call *pg_query.FuncCall) (*builtin.Function, []ex
 }
 
 func (s *Scope) recordCall(function *builtin.Function) {
+	s.statement.CallEffects |= function.GetEffects()
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
-		s.statement.CallEffects |= function.Effects
 		s.statement.HasVolatileCalls = true
 		if !function.IsRepeatable() {
 			s.statement.UnrepeatableCallCount++

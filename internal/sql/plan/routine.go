@@ -282,7 +282,8 @@ func (s *Scope) linkRoutine(routine *schema.Routine, function *builtin.Function)
 		function.Name = types.QuoteIdentifier(namespace.Name) + "." + types.QuoteIdentifier(routine.Name)
 	}
 	function.IsRoutine, function.CalledOnNull = true, !routine.IsStrict
-	if function.Volatility = volatilities[routine.Volatility]; function.Volatility == builtin.Volatile {
+	function.Volatility, function.Effects = volatilities[routine.Volatility], builtin.ReadsTables
+	if function.Volatility == builtin.Volatile {
 		function.Effects = builtin.AllEffects
 	}
 	if routine.ReturnsSet {

@@ -37,7 +37,7 @@ func (t *tableSource) convertConjuncts(conditions []exec.Expr) *exec.RowFilter {
 		for _, term := range listComparisons(condition) {
 			column, isColumn := stripCasts(term.subject).(*exec.ColumnRef)
 			outcomes, isSupported := outcomesByOperator[term.operator]
-			if isColumn && isSupported && t.slots.Contains(column.Slot) && isEvaluableInAdvance(term.operand) {
+			if isColumn && isSupported && t.slots.Contains(column.Slot) && exec.CanEvaluateInAdvance(term.operand) {
 				operands = append(operands, &exec.RowFilter{
 					Ordinal: column.Slot - t.firstSlot, Outcomes: outcomes, Constant: term.operand,
 					IsList: term.operator == inListOperator,
@@ -49,12 +49,4 @@ func (t *tableSource) convertConjuncts(conditions []exec.Expr) *exec.RowFilter {
 		return nil
 	}
 	return &exec.RowFilter{Operands: operands}
-}
-
-// isEvaluableInAdvance reports whether a further evaluation of expression, even one that fails, is unobservable.
-func isEvaluableInAdvance(expression exec.Expr) bool {
-	return exec.IsStatementConstant(expression) && !exec.Contains(expression, func(part exec.Expr) bool {
-		call, isCall := part.(*exec.Call)
-		return isCall && call.Function.IsRoutine
-	})
 }

@@ -35,11 +35,11 @@ type Arguments struct {
 // evaluator computes the expressions that are constant within one execution. Without Context it knows only literals.
 type evaluator struct {
 	Arguments
-	localCount int
+	layout exec.Layout
 }
 
 func (c *compiler) newEvaluator() evaluator {
-	return evaluator{c.statistics.Arguments, c.statement.Layout.LocalCount}
+	return evaluator{c.statistics.Arguments, c.statement.Layout}
 }
 
 // evaluate leaves errors to the execution, which may never evaluate the expression.
@@ -52,10 +52,10 @@ func (e evaluator) evaluate(expression exec.Expr) (value types.Value, isKnown bo
 			return e.Parameters[leaf.Index], true
 		}
 	}
-	if e.Context == nil || !exec.IsStatementConstant(expression) {
+	if e.Context == nil || !exec.CanEvaluateInAdvance(expression) {
 		return types.Null, false
 	}
-	state := exec.NewState(e.Context, exec.Layout{LocalCount: e.localCount})
+	state := exec.NewState(e.Context, e.layout)
 	state.Parameters = e.Parameters
 	value, err := catchError(func() types.Value { return pgerror.Must(expression.Eval(state)) })
 	return value, err == nil
@@ -68,7 +68,7 @@ type rowEstimator func(evaluator) float64
 // rare value are in different classes, and so are a wide and a narrow range. It is immutable after the compilation.
 type Classifier struct {
 	estimators []rowEstimator
-	localCount int
+	layout     exec.Layout
 	// mayAssume is set if a plan for known arguments has Assumptions.
 	mayAssume bool
 }
@@ -89,7 +89,7 @@ func (c *Classifier) HasClasses() bool { return len(c.estimators) > 0 || c.mayAs
 // Classify returns the class of an execution.
 func (c *Classifier) Classify(arguments Arguments) (class Class) {
 	for _, estimateRows := range c.estimators {
-		_, exponent := math.Frexp(estimateRows(evaluator{arguments, c.localCount}) / smallRowCount)
+		_, exponent := math.Frexp(estimateRows(evaluator{arguments, c.layout}) / smallRowCount)
 		class = class<<classBits | Class(min(max(0, (exponent+1)/2), 1<<classBits-1))
 	}
 	return class
@@ -108,7 +108,7 @@ func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimat
 		return rowCount
 	}
 	classifier := &c.statistics.Classifier
-	classifier.localCount = c.statement.Layout.LocalCount
+	classifier.layout = c.statement.Layout
 	isVariable := dependsOnArguments(key.operands[0]) || dependsOnArguments(key.operands[1])
 	if isVariable && len(classifier.estimators) < maxEstimatorCount {
 		classifier.estimators = append(classifier.estimators, estimateRows)
@@ -118,7 +118,7 @@ func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimat
 }
 
 func dependsOnArguments(expression exec.Expr) bool {
-	return expression != nil && !isConstant(expression) && exec.IsStatementConstant(expression)
+	return expression != nil && !isConstant(expression) && exec.CanEvaluateInAdvance(expression)
 }
 
 // estimateCount returns the value of a LIMIT or OFFSET, which is ifNull for NULL or nil.

@@ -27,7 +27,7 @@ func (p *parser) parseBoundCursor(name string) *BoundCursor {
 		cursor.Parameters = append(cursor.Parameters, p.declare(parameter.Name, parameter))
 	}
 	p.expectOneOf("for", "is")
-	cursor.Query = p.addQuery(p.takeTextUntil())
+	cursor.Query = p.addQuery(p.getLeadingHint() + p.takeTextUntil())
 	return cursor
 }
 

@@ -21,12 +21,12 @@ const maxHeight = 1000
 type parser struct {
 	signature Signature
 	source    string
-	// tokens has those that have not been consumed.
-	tokens  []parse.Token
-	program *Program
-	scope   *scope
-	depth   int
-	meter   memory.Meter
+	// tokens is the end of allTokens that has not been consumed.
+	tokens, allTokens []parse.Token
+	program           *Program
+	scope             *scope
+	depth             int
+	meter             memory.Meter
 	// line is the number of the line that has the byte at lineOffset.
 	line, lineOffset int
 }
@@ -60,6 +60,7 @@ func runParser(signature Signature, source string, parseBody func(*parser)) (*Pr
 func Parse(signature Signature, source string) (*Program, error) {
 	return runParser(signature, source, func(p *parser) {
 		p.tokens = parse.ListTokens(source)
+		p.allTokens = p.tokens
 		for _, predefined := range p.program.Variables[:FirstParameter] {
 			p.scope.variables[predefined.Name] = predefined
 		}
@@ -226,6 +227,16 @@ func (p *parser) takeText(tokenCount int) string {
 	text := p.source[p.tokens[0].Start:p.tokens[tokenCount-1].GetEnd()]
 	p.tokens = p.tokens[tokenCount:]
 	return text
+}
+
+// getLeadingHint returns the comments before the next token, if that starts a query and they have a hint.
+func (p *parser) getLeadingHint() string {
+	next, consumedCount := p.peek(0), len(p.allTokens)-len(p.tokens)
+	comments := p.source[p.allTokens[consumedCount-1].GetEnd():next.Start]
+	if strings.Contains(comments, "/*+") && (next.Is("select") || next.Is("with")) {
+		return comments
+	}
+	return ""
 }
 
 func (p *parser) takeTextUntil(terminators ...string) string {

@@ -119,7 +119,7 @@ func (p *parser) parseAssignment() *Assignment {
 
 // parseSQLStatement cuts the INTO clause out of the statement.
 func (p *parser) parseSQLStatement() *Command {
-	command, start := &Command{}, p.peek(0).Start
+	command, start, hint := &Command{}, p.peek(0).Start, p.getLeadingHint()
 	text, _, _ := parse.CutStatement(p.source[start:])
 	if p.isNext(";") {
 		p.failNear("syntax error")
@@ -132,7 +132,7 @@ func (p *parser) parseSQLStatement() *Command {
 			text = strings.TrimSpace(p.source[start:token.Start] + p.source[min(p.peek(0).Start, end):end])
 		}
 	}
-	command.Source.Query = p.addQuery(text)
+	command.Source.Query = p.addQuery(hint + text)
 	return command
 }
 
@@ -159,7 +159,7 @@ func (p *parser) parseExecute() *Command {
 
 func (p *parser) parseRowSource(terminators ...string) (source RowSource) {
 	if !p.accept("execute") {
-		return RowSource{Query: p.addQuery(p.takeTextUntil(terminators...))}
+		return RowSource{Query: p.addQuery(p.getLeadingHint() + p.takeTextUntil(terminators...))}
 	}
 	if source.Text = p.parseExpression(append(terminators, "using")...); p.accept("using") {
 		source.Arguments = p.parseExpressionList(terminators...)

@@ -68,6 +68,12 @@ func (s *State) Replace(current, committed *Values) {
 	}
 }
 
+// Adopt makes values, those of another session, the only state.
+func (s *State) Adopt(values *Values) {
+	s.customNames = s.customNames[:0]
+	s.Replace(values, values)
+}
+
 // Override puts values in force until the call of restore. Unlike Replace, it adds no custom setting to them.
 func (s *State) Override(values *Values) (restore func()) {
 	previous := s.Values

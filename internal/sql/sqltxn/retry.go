@@ -42,7 +42,7 @@ type retryState struct {
 	// except that its writes are those of the latest kv.Txn.BeginStatement.
 	transactionStart, statementStart Savepoint
 	restartCount, replayCount        int
-	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
+	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot, or a nested one has a smaller bound.
 	needsFreshSchema bool
 	// enforcedStaleness is the bound that the statement has applied. A restart that applied it again would get a new
 	// uncertainty limit, and might never pass one.

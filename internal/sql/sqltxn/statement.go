@@ -50,6 +50,7 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	c.Timeouts, c.IsRegionDurable = t.NewStatementOptions(0), t.settings.IsRegionDurable
 	*options = c.Timeouts
 	options.MaxStaleness, options.Profile, options.IsLocalOnly = start.Staleness, t.Request.Profile, t.settings.IsLocalOnly
+	t.StalenessBound = start.Staleness
 	options.ForbidsOlderSnapshot, options.RequiresConfirmedClock = t.hasReturnedTimestamp, true
 	options.ChecksSchemaUse = !t.client.CanReplay() // Otherwise a retry hides the conflict.
 	if start.MayWrite {
@@ -171,6 +172,16 @@ func (t *Transaction) LimitStaleness(bound time.Duration) time.Duration {
 func (t *Transaction) RetryOnFreshSchema(planErr error) error {
 	if !t.IsStatementStale() || t.Work.RetryCount == 0 || t.retries.needsFreshSchema {
 		return planErr
+	}
+	t.retries.needsFreshSchema = true
+	return kv.ErrRestartStatement
+}
+
+// RestartUnlessWithin precedes a nested query whose hint is bound. It shares the snapshot of the outermost statement,
+// which runs again at a fresh one if it may be staler.
+func (t *Transaction) RestartUnlessWithin(bound time.Duration) error {
+	if t.StalenessBound <= max(bound, time.Nanosecond) {
+		return nil
 	}
 	t.retries.needsFreshSchema = true
 	return kv.ErrRestartStatement

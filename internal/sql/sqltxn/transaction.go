@@ -94,6 +94,8 @@ type block struct {
 	// HasAccessedTables is set once a statement has started to read or write a table, and HasSuspendedQueries
 	// once one has been left to continue during later ones.
 	HasAccessedTables, HasSuspendedQueries bool
+	// StalenessBound is that with which the running query or cursor began.
+	StalenessBound time.Duration
 
 	isCommitting     bool
 	statementOptions kv.StatementOptions

@@ -179,7 +179,7 @@ func (e *update) addKeyConjuncts(conjuncts []exec.Expr, hasFrom bool) bool {
 			!e.isIndependent(conjunct, e.firstSlot) {
 			e.addGuards(conjunct, guards)
 		} else {
-			e.filters = append(e.filters, conjunct)
+			e.filters, e.effects = append(e.filters, conjunct), e.effects|exec.GetEffects(conjunct)
 		}
 	}
 	return len(unbound) == 0 && !e.readsCounter(e.firstSlot, e.filters...) && !slices.ContainsFunc(e.filters, exec.NeedsPlan)
@@ -278,10 +278,11 @@ func (e *update) addIncrement(a Assignment) bool {
 func (e *update) addChecks() (exclusiveReason string) {
 	for _, c := range e.table.Checks {
 		for _, conjunct := range exec.SplitConjuncts(c.Condition) {
-			if !c.NotValid && e.findChanged(e.table.listReadOrdinals(e.table.FirstSlot, conjunct)) < 0 {
+			holdsForOldRow := !c.NotValid && !exec.DependsOnOtherRows(conjunct)
+			if holdsForOldRow && e.findChanged(e.table.listReadOrdinals(e.table.FirstSlot, conjunct)) < 0 {
 				continue
 			}
-			problem := e.addCheckConjunct(conjunct, !c.NotValid && !c.IsPending)
+			problem := e.addCheckConjunct(conjunct, holdsForOldRow && !c.IsPending)
 			if problem != "" {
 				return fmt.Sprintf(`check constraint "%s" %s`, c.Name, problem)
 			}
@@ -291,12 +292,16 @@ func (e *update) addChecks() (exclusiveReason string) {
 }
 
 func (e *update) addCheckConjunct(conjunct exec.Expr, isInvariant bool) (problem string) {
+	if exec.NeedsPlan(conjunct) {
+		return "calls a volatile function"
+	}
 	read := e.table.listReadOrdinals(e.table.FirstSlot, conjunct)
 	if e.findAssigned(read) >= 0 {
 		if slices.ContainsFunc(read, func(ordinal int) bool { return !e.isAssigned(ordinal) }) {
 			return "relates an assigned column to another column"
 		}
 		e.assignmentChecks = append(e.assignmentChecks, conjunct)
+		e.effects |= exec.GetEffects(conjunct)
 		return ""
 	}
 	comparisons := e.convertComparison(conjunct, e.table.FirstSlot)

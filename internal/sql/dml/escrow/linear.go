@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )
@@ -50,6 +51,8 @@ type linearizer struct {
 	table *Table
 	// ordinals has the column of each variable.
 	ordinals []int
+	// effects are those of all expressions that a request is computed from.
+	effects builtin.Effects
 }
 
 func isExactNumeric(t types.Type) bool { return t.IsInteger() || t.Is(types.Numeric) }
@@ -100,7 +103,9 @@ func combineLinear(operator byte, left, right *linearExpr) *linearExpr {
 }
 
 // isIndependent reports whether expression can be evaluated, repeatedly, without the row at firstSlot.
+// It adds to l.effects, because each expression of a request passes through it.
 func (l *linearizer) isIndependent(expression exec.Expr, firstSlot int) bool {
+	l.effects |= exec.GetEffects(expression)
 	return !exec.NeedsPlan(expression) && l.table.listReadOrdinals(firstSlot, expression) == nil
 }
 

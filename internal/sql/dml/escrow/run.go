@@ -145,11 +145,11 @@ func decodeMatchingRow(
 const typicalEscrowBytes = 64
 
 // maybeForwardEscrow adds request to err if that is a *kv.ForwardError, and if the result of request alone decides
-// the outcome of the transaction. The home region then need not run the statement. No request depends on
-// other rows, since none has a subquery.
+// the outcome of the transaction. The home region then need not run the statement. The gateway's reads end with its
+// transaction, so the request must depend on none.
 func (p *Plan) maybeForwardEscrow(s *exec.State, request *kv.Escrow, err error) {
 	target, isForwarded := errors.AsType[*kv.ForwardError](err)
-	if !isForwarded {
+	if !isForwarded || p.escrow.effects != 0 {
 		return
 	}
 	isOnlyWrite := s.AcceptsCommittedRow && p.escrow.candidates == nil && !p.Table.IsChanging

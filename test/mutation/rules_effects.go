@@ -1,0 +1,12 @@
+package main
+
+// effectMutations each make one user of exec/effects.go ignore what an expression may do.
+var effectMutations = []mutation{
+	{integrationPackage, "TestForwardedUpdateValidatesTheReadsOfItsFunctions", "sql/dml/escrow/run.go", " || p.escrow.effects != 0", ""},
+	{integrationPackage, "TestForwardedUpdateValidatesTheReadsOfItsFunctions", "sql/plan/domain.go", "validator.ComputeEffects()", ""},
+	{integrationPackage, "TestEscrowEvaluatesChecksAsALockingUpdateDoes", "sql/dml/escrow/compile.go", " && !exec.DependsOnOtherRows(conjunct)", ""},
+	{integrationPackage, "TestPlanChoiceCallsNoRoutine", "sql/exec/effects.go", " && GetEffects(expression) == 0", ""},
+	{integrationPackage, "TestCursorWithAFunctionSeesEveryAcknowledgedCommit", "sql/exec/effects.go",
+		" || st.CallEffects.HasAny(builtin.ReadsTables)", ""},
+	{integrationPackage, "TestReportUsesOneValueOfEachSubquery", "sql/exec/report_values.go", "return hasher.hash, err", "return 0, err"},
+}
