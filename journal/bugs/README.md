@@ -451,3 +451,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The reads of a function escaped the fast paths](function-reads-escape-fast-paths.md) | Oversold stock and stale cursors; one rule says what an expression may do |
 | [An argument of `EXECUTE` lost its writes](execute-argument-loses-writes.md) | It ran as a statement of its own |
 | [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |
+| [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |

@@ -178,6 +178,9 @@ func (s *selection) resolveReferences(oid schema.OID) {
 		}
 	}
 	schema.ReplaceOIDs(descriptor, s.resolveOID)
+	if original := s.source.GetTable(oid); original != nil {
+		s.resolveEvaluationDependencies(original)
+	}
 	if len(s.Selection.Tables) == 0 {
 		return
 	}
@@ -191,6 +194,23 @@ func (s *selection) resolveReferences(oid schema.OID) {
 			}
 		}
 	}
+}
+
+// resolveEvaluationDependencies requires the same meaning of all that has produced the stored results of relation,
+// including what only a quoted body names, and what is not declared immutable.
+func (s *selection) resolveEvaluationDependencies(relation *schema.Table) {
+	for _, result := range relation.ListStoredResults() {
+		for _, oid := range s.source.ListEvaluationDependencies(relation, result.Expressions...) {
+			resolved := s.resolveOID(oid)
+			if old := s.source.GetRoutine(oid); old != nil && s.added[oid] == nil && !s.hasSameDefinition(old, s.editor.GetRoutine(resolved)) {
+				failDifferent(old)
+			}
+		}
+	}
+}
+
+func failDifferent(original schema.Descriptor) {
+	fail(pgerrcode.DatatypeMismatch, `the %s "%s" of the cluster differs from that of the backup`, schema.GetNoun(original), original.GetObject().Name)
 }
 
 func containsName(text, name string) bool {
@@ -231,7 +251,7 @@ func (s *selection) resolveByName(original schema.Descriptor) {
 	case namesake != nil:
 		s.oids[object.OID] = namesake.GetObject().OID
 		if schema.GetNoun(namesake) != schema.GetNoun(original) || !s.isCompatible(original, namesake) {
-			fail(pgerrcode.DatatypeMismatch, `the %s "%s" of the cluster differs from that of the backup`, schema.GetNoun(original), object.Name)
+			failDifferent(original)
 		}
 		if userType, isUserType := original.(*schema.UserType); isUserType && userType.ArrayOID != 0 {
 			s.oids[userType.ArrayOID] = namesake.(*schema.UserType).ArrayOID
@@ -265,7 +285,7 @@ func (s *selection) convertName(original schema.Descriptor) schema.Descriptor {
 // isCompatible reports whether the stored values of a type of the backup are valid, and mean the same, in namesake.
 func (s *selection) isCompatible(original, namesake schema.Descriptor) bool {
 	if configuration, isConfiguration := original.(*schema.SearchConfiguration); isConfiguration {
-		return slices.EqualFunc(configuration.Mappings[:], namesake.(*schema.SearchConfiguration).Mappings[:], slices.Equal)
+		return configuration.HasSameMappings(namesake.(*schema.SearchConfiguration))
 	} else if routine, isRoutine := original.(*schema.Routine); isRoutine {
 		return routine.Volatility != "immutable" || s.hasSameDefinition(routine, namesake.(*schema.Routine))
 	} else if schema.GetTypeNamespace(original) == 0 {
@@ -276,11 +296,7 @@ func (s *selection) isCompatible(original, namesake schema.Descriptor) bool {
 
 // hasSameDefinition applies to immutable functions, whose results may be restored in index entries and partitions.
 func (s *selection) hasSameDefinition(old, current *schema.Routine) bool {
-	body := schema.ReplaceRoutineNames(old.Body, func(oid schema.OID, name string) string {
-		return schema.FormatRoutineQualifier(s.resolveOID(oid)) + "." + name
-	})
-	return body == current.Body && s.resolveOID(old.Result) == current.Result && old.IsStrict == current.IsStrict &&
-		slices.Equal(old.Settings, current.Settings)
+	return schema.Equal(schema.ReplaceOIDs(old.GetDefinition(), s.resolveOID), current.GetDefinition())
 }
 
 func (s *selection) areTypesCompatible(old, current types.Type) bool {

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -152,5 +153,25 @@ func TestTableIsNotRestoredWithIndexEntriesOfAnotherFunction(t *testing.T) {
 		servertest.Execute(t, connection, defineStep+"1")
 		testutil.RequireNoError(t, restoreFrom(t, connection, location, selection))
 		expectTrue(t, connection, "SELECT count(*) = 1 FROM t WHERE advance(id) = 2")
+	})
+}
+
+func TestTableIsNotRestoredWithAnotherDefaultOrCallee(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const defineStep = "CREATE OR REPLACE FUNCTION get_step() RETURNS int STABLE LANGUAGE sql RETURN "
+		const defineAdvance = "CREATE OR REPLACE FUNCTION advance(n int, count int DEFAULT %d) RETURNS int IMMUTABLE LANGUAGE sql " +
+			"AS 'SELECT n + count * get_step()'"
+		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, connection, defineStep+"1;"+fmt.Sprintf(defineAdvance, 1)+
+			"; CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (advance(id)); INSERT INTO t VALUES (1)")
+		testutil.RequireNoError(t, backUpTo(t, connection, location))
+		selection := &jobspb.Selection{Database: "defaultdb", Tables: []string{"t"}}
+		servertest.Execute(t, connection, "DROP TABLE t;"+fmt.Sprintf(defineAdvance, 2))
+		expectMessage(t, restoreFrom(t, connection, location, selection), `"advance" of the cluster differs`)
+		servertest.Execute(t, connection, defineStep+"2;"+fmt.Sprintf(defineAdvance, 1))
+		expectMessage(t, restoreFrom(t, connection, location, selection), `"get_step" of the cluster differs`)
+		servertest.Execute(t, connection, "DROP FUNCTION get_step")
+		testutil.RequireNoError(t, restoreFrom(t, connection, location, selection))
+		expectTrue(t, connection, "SELECT count(*) = 1 AND get_step() = 1 FROM t WHERE advance(id) = 2")
 	})
 }

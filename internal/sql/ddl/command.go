@@ -68,6 +68,7 @@ func (s *statement) editCatalog() {
 	s.propagateToPartitions()
 	s.propagateTypeChanges()
 	s.checkNoChangeInProgress()
+	s.checkStoredResults()
 	s.checkTemporaryDependencies()
 }
 

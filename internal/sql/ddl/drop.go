@@ -128,6 +128,13 @@ func (d *dropper) dropDependentExpressions(oid schema.OID) {
 	for _, user := range d.editor.FilterTables(hasDependentCheck) {
 		updateDescriptor(d.statement, user, func(t *schema.Table) { d.dropDependentChecks(t, oid) })
 	}
+	isInText := func(text string) bool { return slices.Contains(schema.ListDefaultSequences(text), oid) }
+	for _, user := range d.editor.FilterDescriptors(func(user schema.Descriptor) bool {
+		_, isType := user.(*schema.UserType)
+		return isType && slices.ContainsFunc(copyStoredExpressions(user), isInText)
+	}) {
+		d.dropDependentParts(user, dependency{isInTree: func(tree *pg_query.Node) bool { return isInText(formatExpression(tree)) }})
+	}
 }
 
 // dropIndexDependents removes the views, defaults and checks that have a regclass literal of the index oid.

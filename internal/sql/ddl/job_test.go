@@ -56,6 +56,8 @@ func TestStatementsDuringChange(t *testing.T) {
 			{"UPDATE t SET code = code + 4 WHERE id = 2", ""}, {"UPDATE t SET code = code + 1 WHERE id = 2", pgerrcode.CheckViolation}}},
 		"the new column is invisible": {step{"ALTER TABLE t ADD number serial UNIQUE", ""}, []step{
 			{"SELECT number FROM t", pgerrcode.UndefinedColumn}, {"INSERT INTO t VALUES (3, 30)", ""}, {"UPDATE t SET code = 0 WHERE id = 1", ""}}},
+		"the function of a conversion is kept": {step{"ALTER TABLE t ALTER code TYPE bigint USING scale_code(code)", ""}, []step{
+			{"SELECT 1; CREATE OR REPLACE FUNCTION scale_code(int) RETURNS int IMMUTABLE RETURN $1 * 3", pgerrcode.ObjectInUse}}},
 		"another table changes":     {step{"CREATE INDEX ON t (code)", ""}, []step{{"CREATE TABLE other (id serial)", ""}}},
 		"the index's name is taken": {step{"CREATE INDEX other ON t (code)", pgerrcode.DuplicateTable}, []step{{"CREATE TABLE other ()", ""}}},
 		"a view needs the old type": {step{"ALTER TABLE t ALTER id TYPE text", pgerrcode.FeatureNotSupported}, []step{{"CREATE VIEW v AS SELECT id FROM t", ""}}},
@@ -68,7 +70,8 @@ func TestStatementsDuringChange(t *testing.T) {
 				pausing.BeforeCommit = func() error { pausing.isPaused.Store(pausing.isArmed.Load()); return nil }
 				writer, changer := connect(t, store), connect(t, pausing)
 				servertest.Execute(t, writer, `CREATE TABLE t (id int PRIMARY KEY, code int); INSERT INTO t VALUES (1, 10), (2, 20);
-					CREATE TABLE codes (code int PRIMARY KEY); INSERT INTO codes VALUES (10), (20)`)
+					CREATE TABLE codes (code int PRIMARY KEY); INSERT INTO codes VALUES (10), (20);
+					CREATE FUNCTION scale_code(int) RETURNS int IMMUTABLE RETURN $1 * 2`)
 				run := func(connection *pgx.Conn, s step) {
 					if _, err := connection.Exec(t.Context(), s.statement); servertest.GetSQLState(err) != s.code {
 						t.Errorf("%s returned %v, expected SQLSTATE %q", s.statement, err, s.code)

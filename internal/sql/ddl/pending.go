@@ -123,10 +123,13 @@ func (s *statement) hasSameEffect(original *statement) bool {
 	return true
 }
 
-// listDependencies returns the objects that s changes, and the tables whose rows it reads.
+// listDependencies returns the objects that s changes, the tables whose rows it reads, and what it evaluates for them.
 func (s *statement) listDependencies() []schema.OID {
 	oids := s.editor.ListChanged()
 	for _, work := range append([]*rowWork{cmp.Or(s.rowWork, new(rowWork))}, s.partitionWork...) {
+		if work.source != nil {
+			oids = append(oids, s.base.ListEvaluationDependencies(work.source, copyStoredExpressions(work.source)...)...)
+		}
 		for _, key := range work.EarlyKeys {
 			oids = append(oids, key.Parent)
 		}
@@ -160,6 +163,7 @@ func (c *Command) startPending(ctx context.Context, txn kv.Txn, p *Pending) *sta
 	c.manager.requireLatestCatalog(ctx, p.base)
 	s.ensurePartitions()
 	s.createSerialRecords()
+	defer s.forbidWrites(s.editor.ListChanged())()
 	if s.runQuery != nil {
 		s.runQuery()
 	}

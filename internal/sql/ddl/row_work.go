@@ -130,10 +130,13 @@ func (w *rowPass) run(environment *plan.Environment, c *exec.Context, source *sc
 
 // readAllRows returns a reader of the whole table in the statement's transaction. It blocks
 // writers, since under load an unlocked read of every row would never still be valid at commit.
-func (s *statement) readAllRows(source *schema.Table) dml.RowReader {
+func (s *statement) readAllRows(source *schema.Table) dml.RowReader { return s.readRows(source, 0) }
+
+// readRows is readAllRows with pages of pageRowCount rows, unless that is zero.
+func (s *statement) readRows(source *schema.Table, pageRowCount int) dml.RowReader {
 	return func(options kv.ReadOptions, visit func(kv.Pair) error) error {
 		options.LockShared = true
-		scans := table.NewScans(listRowSpans(source, s.Environment.Regions), 0)
+		scans := table.NewScans(listRowSpans(source, s.Environment.Regions), pageRowCount)
 		return table.VisitPairs(s.Context.Ctx, s.Context.Txn, scans, options, visit)
 	}
 }

@@ -115,7 +115,7 @@ func (s *statement) alterMappings(alter *pg_query.AlterTSConfigurationStmt) {
 			aliases = append(aliases, tokenType.Alias)
 		}
 	}
-	edited := updateDescriptor(s, original, func(c *schema.SearchConfiguration) {
+	updateDescriptor(s, original, func(c *schema.SearchConfiguration) {
 		for _, alias := range slices.Compact(slices.Sorted(slices.Values(aliases))) {
 			kind, exists := textsearch.FindTokenKind(alias)
 			if !exists {
@@ -124,9 +124,6 @@ func (s *statement) alterMappings(alter *pg_query.AlterTSConfigurationStmt) {
 			c.Mappings[kind] = s.alterMapping(alter, alias, c.Mappings[kind], dictionaries)
 		}
 	})
-	if !schema.Equal(original, edited) {
-		s.requireUnindexedConfiguration(original)
-	}
 }
 
 // alterMapping returns the new dictionaries of the token type alias. named are those of the statement.
@@ -145,26 +142,6 @@ func (s *statement) alterMapping(alter *pg_query.AlterTSConfigurationStmt, alias
 		s.skipOn(alter.MissingOk, undefinedCodes, func() { fail(pgerrcode.UndefinedObject, `mapping for token type "%s" does not exist`, alias) })
 	}
 	return named
-}
-
-// requireUnindexedConfiguration refuses a change after which the entries of an index would no longer follow from their rows.
-func (s *statement) requireUnindexedConfiguration(changed *schema.SearchConfiguration) {
-	for _, stored := range s.editor.ListTables(s.resolver.Database) {
-		for _, relation := range listVersions(stored) {
-			hasVariable := slices.ContainsFunc(relation.Columns, func(c schema.Column) bool { return c.Type.Contains(types.RegConfig.Is) })
-			for _, index := range relation.Indexes {
-				text := index.Predicate
-				for _, column := range index.Columns {
-					text += column.Expression
-				}
-				if slices.Contains(schema.ListUsedConfigurations(text), changed.OID) || hasVariable && strings.Contains(text, "to_ts") {
-					pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist,
-						Message: fmt.Sprintf("cannot alter %s because index %s depends on it", describeObject(changed), index.Name),
-						Hint:    "Drop the index, and create it again afterwards."})
-				}
-			}
-		}
-	}
 }
 
 func (s *statement) dropConfigurations(drop *pg_query.DropStmt) {

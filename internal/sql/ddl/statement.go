@@ -37,7 +37,7 @@ type statement struct {
 	rowWork *rowWork
 	// partitionWork replaces rowWork if the statement changes a table together with its partitions.
 	partitionWork []*rowWork
-	// runQuery is set by CREATE TABLE AS and ALTER DOMAIN. It is not called when the edits are repeated on a newer catalog.
+	// runQuery is set by CREATE TABLE AS, ALTER DOMAIN and requireNoRows. It is not called when the edits are repeated on a newer catalog.
 	runQuery func()
 	// emptiedTables lists the tables that CREATE TABLE or TRUNCATE has given empty storage.
 	emptiedTables []schema.OID

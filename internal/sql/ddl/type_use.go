@@ -100,6 +100,13 @@ func listStoredExpressions(descriptor schema.Descriptor) (texts []*string) {
 	return texts
 }
 
+func copyStoredExpressions(descriptor schema.Descriptor) (texts []string) {
+	for _, text := range listStoredExpressions(descriptor) {
+		texts = append(texts, *text)
+	}
+	return texts
+}
+
 // visitStoredTrees parses the query and the expressions of descriptor that may contain the identifier name, and
 // stores those that visit reports as changed.
 func visitStoredTrees(descriptor schema.Descriptor, name string, visit func(*pg_query.Node) (isChanged bool)) {

@@ -55,6 +55,7 @@ type batch struct {
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
 	writeBuffer []byte
+	entryChecks []entryCheck
 
 	// rowCount counts the calls of write. failedRow is the number of the row with a duplicate key.
 	rowCount, flushedRowCount, failedRow int64
@@ -88,6 +89,8 @@ type uniqueEntry struct {
 type pendingWrite struct {
 	keyLength, valueLength int
 	changed                kvrow.ColumnSet
+	// isCancelled is set by verifyEntries.
+	isCancelled bool
 }
 
 func (w *writer) getBatch(s *exec.State) *batch {
@@ -112,7 +115,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 func (b *batch) reset() {
 	b.flushCount++
 	b.uniqueKeys.reset()
-	b.commonParent.childCount, b.freshKeyCount = 0, 0
+	b.commonParent.childCount, b.freshKeyCount, b.entryChecks = 0, 0, nil
 	b.parentSearch.foundKey = b.parentSearch.foundKey[:0]
 	b.uniqueEntries, b.claimValues, b.lockedCount, b.needsLock = b.uniqueEntries[:0], b.claimValues[:0], 0, false
 	b.writes, b.writeBuffer, b.rebuiltRows, b.flushedRowCount = b.writes[:0], b.writeBuffer[:0], nil, b.rowCount
@@ -203,6 +206,11 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 		b.newKey = index.AppendKey(b.newKey, change.newHome, change.newRow)
 		b.value = index.EncodeValue(b.value, change.newRow)
 	}
+	if index.isVerified && change.oldRow != nil && !change.isRewrite {
+		if err := b.addEntryCheck(index, change); err != nil {
+			return err
+		}
+	}
 	if hadEntry && index.isIncomplete && index.Unique {
 		isShared, err := b.writeSharedEntry(index, change)
 		if err != nil || isShared && bytes.Equal(b.oldKey, b.newKey) {
@@ -246,7 +254,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 
 func (b *batch) bufferWrite(key, value []byte, changed kvrow.ColumnSet) {
 	b.writeBuffer = append(append(memory.GrowByDoubling(b.writeBuffer, len(key)+len(value)), key...), value...)
-	b.writes = append(memory.GrowByDoubling(b.writes, 1), pendingWrite{len(key), len(value), changed})
+	b.writes = append(memory.GrowByDoubling(b.writes, 1), pendingWrite{len(key), len(value), changed, false})
 }
 
 // getEntry returns a pointer that is valid until the next call.
@@ -305,6 +313,8 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (er
 		}
 		if entry.isPresent {
 			err = b.newUniqueError(b.state, index, values, false)
+		} else if index.isVerified {
+			entry.claimValues = values
 		}
 		entry.isPresent, isOwnHome = isOwnHome, false
 		return err == nil
@@ -316,6 +326,11 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (er
 func (b *batch) lockKeys() error { return b.lockKeysWith(kv.ReadOptions{}) }
 
 func (b *batch) lockKeysWith(options kv.ReadOptions) error {
+	if b.entryChecks != nil {
+		if err := b.verifyEntries(); err != nil {
+			return err
+		}
+	}
 	if !b.needsLock {
 		return nil
 	}
@@ -362,7 +377,9 @@ func (b *batch) flush() error {
 	for i, buffer := 0, b.writeBuffer; i < len(b.writes) && err == nil; i++ {
 		write := b.writes[i]
 		key, value := buffer[:write.keyLength], buffer[write.keyLength:][:write.valueLength]
-		if buffer = buffer[len(key)+len(value):]; len(value) == 0 {
+		if buffer = buffer[len(key)+len(value):]; write.isCancelled {
+			continue
+		} else if len(value) == 0 {
 			err = b.state.Txn.Delete(key)
 		} else {
 			err = b.state.Txn.Put(key, value, write.changed)

@@ -58,7 +58,7 @@ func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home clus
 	if err := c.decoder.Decode(pair.Key, pair.Row, row); err != nil {
 		return nil, 0, err
 	}
-	home, err = c.extendStoredRow(c.state, row)
+	home, _, err = c.extendStoredRow(c.state, row)
 	return row, home, err
 }
 

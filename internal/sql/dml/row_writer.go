@@ -37,6 +37,8 @@ type rowChange struct {
 	oldHome, newHome clusterid.RegionID
 	changed          kvrow.ColumnSet
 	origins          keyOrigins
+	// failedIndexes is the set of the indexes whose expressions have failed for oldRow.
+	failedIndexes uint64
 	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
 	hasParentRegion bool
 	// assignments, unless nil, have produced newRow, and limit the generated columns that are computed again.
@@ -102,7 +104,7 @@ func (w *rowWriter) writeCompleted(change rowChange) (err error) {
 	}
 	w.isRowSkipped = false
 	w.rowCount, w.writtenCount = w.rowCount+1, w.writtenCount+1
-	if change.oldHome, err = w.extendStoredRow(w.state, change.oldRow); err != nil {
+	if change.oldHome, change.failedIndexes, err = w.extendStoredRow(w.state, change.oldRow); err != nil {
 		return err
 	}
 	if change.newHome, err = w.extendRow(w.state, change.newRow); err != nil {

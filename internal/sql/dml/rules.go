@@ -62,6 +62,8 @@ type indexRule struct {
 	determinesHome bool
 	// isIncomplete is the result of schema.Table.IsIncomplete.
 	isIncomplete bool
+	// isVerified is set if the entries of stored rows get an entryCheck.
+	isVerified bool
 	// hasFlag is set if rows have a value at flagOrdinal even without a predicate.
 	hasFlag bool
 }
@@ -159,6 +161,8 @@ func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 	}
 	if r.table.IsIncomplete(index.Index) {
 		rule.markIncomplete()
+	} else if rule.mayChangeResults() {
+		rule.isVerified, rule.hasFlag = true, true
 	}
 	r.hasIndexExpressions = r.hasIndexExpressions || rule.predicate != nil || len(rule.expressions) > 0
 	r.indexes = append(r.indexes, rule)
@@ -167,7 +171,7 @@ func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 
 // markIncomplete lets the flag of a stored row exclude it, as in a partial index.
 func (x *indexRule) markIncomplete() {
-	x.isIncomplete, x.hasFlag = true, len(x.expressions) > 0
+	x.isIncomplete, x.isVerified, x.hasFlag = true, false, len(x.expressions) > 0
 }
 
 func (r *rowRules) allocateRow() []types.Value {
@@ -291,20 +295,22 @@ func (r *rowRules) checkConstraints(s *exec.State, row []types.Value, isExisting
 
 // extendRow computes the part of row that follows the columns, and returns its home. row may be nil.
 func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home clusterid.RegionID, err error) {
-	return r.computeExtension(s, row, false)
+	return r.computeExtension(s, row, nil)
 }
 
-// extendStoredRow is extendRow, but leaves row out of an incomplete index whose expressions fail for it.
-func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home clusterid.RegionID, err error) {
-	return r.computeExtension(s, row, true)
+// extendStoredRow is extendRow, but leaves row out of the incomplete and verified indexes whose expressions fail for it.
+func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home clusterid.RegionID, failedIndexes uint64, err error) {
+	home, err = r.computeExtension(s, row, &failedIndexes)
+	return home, failedIndexes, err
 }
 
-func (r *rowRules) computeExtension(s *exec.State, row []types.Value, isStored bool) (home clusterid.RegionID, err error) {
+// computeExtension takes failedIndexes only for a stored row.
+func (r *rowRules) computeExtension(s *exec.State, row []types.Value, failedIndexes *uint64) (home clusterid.RegionID, err error) {
 	if row == nil {
 		return 0, nil
 	}
 	if r.hasIndexExpressions {
-		if err := r.evaluateIndexExpressions(s, row, isStored); err != nil {
+		if err := r.evaluateIndexExpressions(s, row, failedIndexes); err != nil {
 			return 0, err
 		}
 	}
@@ -319,14 +325,14 @@ func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome clusterid
 	return nil
 }
 
-func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value, isStored bool) (err error) {
+func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value, failedIndexes *uint64) (err error) {
 	restoreRounding := s.SuspendFloatRounding()
 	defer restoreRounding()
 	copy(r.getSlots(s, r.firstSlot), row)
 	for i := 0; i < len(r.indexes) && err == nil; i++ {
 		index := &r.indexes[i]
-		if err = index.evaluateExpressions(s, row); err != nil && isStored && index.isIncomplete && isRowError(err) {
-			row[index.flagOrdinal], err = types.NewBool(false), nil
+		if err = index.evaluateExpressions(s, row); err != nil && failedIndexes != nil && (index.isIncomplete || index.isVerified) && isRowError(err) {
+			row[index.flagOrdinal], *failedIndexes, err = types.NewBool(false), *failedIndexes|index.bit, nil
 		}
 	}
 	return err

@@ -57,7 +57,7 @@ func (r *TableRead) prepare(needed SlotSet) (produced SlotSet) {
 		kind := column.Type.Info().Kind
 		return slices.Contains(covered, column.Ordinal) && kind != types.IntKind && kind != types.UUIDKind
 	})
-	if !index.IsPrimary() && (len(uncovered) > 0 || r.Lock != kv.NoLock) {
+	if !index.IsPrimary() && (len(uncovered) > 0 || r.Lock != kv.NoLock || index.CallsRoutine()) { // Such an entry may have outlived its row.
 		for _, column := range index.Layout.Primary().KeyColumns {
 			primaryKey = append(primaryKey, column.Ordinal)
 		}

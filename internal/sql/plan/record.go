@@ -97,12 +97,15 @@ func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
 	if row, isCall := record.(*exec.Call); isCall && row.Function.Name == "ROW" && exec.IsVolatile(row) {
 		return row.Arguments[index] // As in PostgreSQL, the other fields are not evaluated.
 	}
-	function := &builtin.Function{Name: fmt.Sprintf("field%d", index+1), Result: field.Type,
+	function := &builtin.Function{Name: fmt.Sprint(FieldSelectionPrefix, index+1), Result: field.Type,
 		Eval: func(_ *builtin.Context, values []types.Value) (types.Value, error) {
 			return values[0].Record().GetField(index, field.Type)
 		}}
 	return c.setImplicitCollation(c.newCall(function, record), field.Collation)
 }
+
+// FieldSelectionPrefix starts the name of the function that selects a field.
+const FieldSelectionPrefix = "field"
 
 // FieldUse identifies a field of a named composite type.
 type FieldUse struct {

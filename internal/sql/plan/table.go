@@ -116,7 +116,7 @@ func (t *tableSource) isIndexed(value exec.Expr) bool {
 // isCoveredBy reports whether a read of index needs no table rows, judging by the columns named so far.
 func (t *tableSource) isCoveredBy(index *table.Index) bool {
 	isMissing := func(slot int) bool { return t.compiler.isSlotUsed[slot] && !index.HasColumn(slot-t.firstSlot) }
-	return index.IsPrimary() || t.lock == kv.NoLock && !slices.ContainsFunc(t.slots, isMissing)
+	return index.IsPrimary() || t.lock == kv.NoLock && !slices.ContainsFunc(t.slots, isMissing) && !index.CallsRoutine()
 }
 
 func (t *tableSource) newRead(access *accessPath, rowGoal exec.Expr) exec.TableRead {

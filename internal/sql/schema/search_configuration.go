@@ -2,6 +2,7 @@ package schema
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 
 	"regionsql/internal/sql/textsearch"
@@ -13,6 +14,11 @@ type SearchConfiguration struct {
 	Object
 	Namespace OID
 	Mappings  textsearch.Mappings
+}
+
+// HasSameMappings reports whether c and other give the same lexemes.
+func (c *SearchConfiguration) HasSameMappings(other *SearchConfiguration) bool {
+	return slices.EqualFunc(c.Mappings[:], other.Mappings[:], slices.Equal)
 }
 
 // getConfigurationKey keeps the names of configurations apart from those of relations and types: no identifier has a NUL.

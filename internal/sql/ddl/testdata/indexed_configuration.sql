@@ -14,6 +14,8 @@ EXPLAIN SELECT id FROM article WHERE to_tsvector('words', body) @@ to_tsquery('w
 -->             columns: id, body
 -->             joins the primary index
 --> EXPLAIN
+INSERT INTO article VALUES (1, 'shoes')
+--> INSERT 0 1
 ALTER TEXT SEARCH CONFIGURATION words DROP MAPPING FOR word
 --> ERROR 2BP01: cannot alter text search configuration words because index by_body depends on it
 DROP INDEX by_body

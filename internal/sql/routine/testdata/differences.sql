@@ -47,6 +47,12 @@ ALTER TABLE categories ADD COLUMN parent_id int NOT NULL DEFAULT ensure_root()
 --> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
 ALTER TABLE categories ADD CHECK (id > ensure_root())
 --> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
+BEGIN
+--> BEGIN
+ALTER TABLE categories ADD CHECK (id > ensure_root())
+--> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
+ROLLBACK
+--> ROLLBACK
 CREATE DOMAIN positive AS int
 --> CREATE DOMAIN
 ALTER TABLE categories ADD COLUMN rank positive

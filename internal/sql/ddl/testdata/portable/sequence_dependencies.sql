@@ -32,3 +32,28 @@ CREATE TABLE counted (id serial PRIMARY KEY CHECK (id <= currval('counted_id_seq
 --> CREATE TABLE
 DROP TABLE counted
 --> DROP TABLE
+
+-- A domain depends on the sequences of its default and its checks.
+CREATE SEQUENCE ticket_numbers
+--> CREATE SEQUENCE
+CREATE DOMAIN ticket AS bigint DEFAULT nextval('ticket_numbers')
+--> CREATE DOMAIN
+CREATE TABLE numbered (id int, number ticket)
+--> CREATE TABLE
+DROP SEQUENCE ticket_numbers
+--> ERROR 2BP01: cannot drop sequence ticket_numbers because other objects depend on it
+DROP SEQUENCE ticket_numbers CASCADE
+--> DROP SEQUENCE
+INSERT INTO numbered (id) VALUES (1) RETURNING *
+--> 1
+--> INSERT 0 1
+CREATE SEQUENCE ticket_numbers
+--> CREATE SEQUENCE
+CREATE DOMAIN ticket AS bigint CHECK (VALUE <= currval('ticket_numbers'))
+--> CREATE DOMAIN
+DROP SEQUENCE ticket_numbers
+--> ERROR 2BP01: cannot drop sequence ticket_numbers because other objects depend on it
+DROP SEQUENCE ticket_numbers CASCADE
+--> DROP SEQUENCE
+SELECT 5::ticket
+--> 5

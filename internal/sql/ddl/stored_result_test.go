@@ -1,0 +1,44 @@
+package ddl_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"regionsql/internal/server/servertest"
+)
+
+// A block stores results, or changes their meaning, while another session does the other. At most one may commit.
+func TestRedefinitionConflictsWithConcurrentResults(t *testing.T) {
+	const (
+		replaceFunction = "CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'"
+		alterMapping    = "ALTER TEXT SEARCH CONFIGURATION shop ALTER MAPPING FOR asciiword WITH simple"
+		indexByFunction = "CREATE INDEX ON t (normalize_name(name))"
+		indexByWord     = "CREATE INDEX ON t USING gin (to_tsvector('shop', name))"
+		insertRow       = "INSERT INTO t VALUES ('running')"
+	)
+	for name, test := range map[string]struct{ setup, storing, redefining string }{
+		"function and row":        {indexByFunction, insertRow, replaceFunction},
+		"function and index":      {insertRow, indexByFunction, replaceFunction},
+		"configuration and row":   {indexByWord, insertRow, alterMapping},
+		"configuration and index": {insertRow, indexByWord, alterMapping},
+	} {
+		for order, statements := range map[string][2]string{"storing": {test.storing, test.redefining}, "redefining": {test.redefining, test.storing}} {
+			t.Run(name+"/"+order, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+					block, other := cluster.Connect(1), cluster.Connect(1)
+					servertest.Execute(t, other, `CREATE TABLE t (name text); CREATE TEXT SEARCH CONFIGURATION shop (COPY = english);
+						CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+						CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold_case($1)';`+test.setup)
+					servertest.Execute(t, other, "SET lock_timeout = '2s'")
+					servertest.Execute(t, block, "BEGIN;"+statements[0])
+					_, otherError := other.Exec(t.Context(), statements[1])
+					_, blockError := block.Exec(t.Context(), "COMMIT")
+					if (otherError == nil) == (blockError == nil) {
+						t.Errorf("the block got %v and the other session %v, expected exactly one error", blockError, otherError)
+					}
+				})
+			})
+		}
+	}
+}

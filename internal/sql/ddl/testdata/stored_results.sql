@@ -1,0 +1,116 @@
+-- What a stored result depends on cannot change its meaning while the table has rows. PostgreSQL allows these changes.
+CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'
+--> CREATE FUNCTION
+CREATE FUNCTION normalize_email(email text, length int DEFAULT 9) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+  'BEGIN RETURN left(fold_case(email), length); END'
+--> CREATE FUNCTION
+CREATE TABLE users (id int PRIMARY KEY, email text)
+--> CREATE TABLE
+CREATE UNIQUE INDEX by_email ON users (normalize_email(email))
+--> CREATE INDEX
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'
+--> CREATE FUNCTION
+INSERT INTO users VALUES (1, 'Ann')
+--> INSERT 0 1
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'
+--> ERROR 2BP01: cannot alter function fold_case(text) because index by_email depends on it
+CREATE OR REPLACE FUNCTION normalize_email(email text, length int DEFAULT 2) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+  'BEGIN RETURN left(fold_case(email), length); END'
+--> ERROR 2BP01: cannot alter function normalize_email(text,integer) because index by_email depends on it
+ALTER FUNCTION normalize_email SET TimeZone = 'Asia/Tokyo'
+--> ERROR 2BP01: cannot alter function normalize_email(text,integer) because index by_email depends on it
+ALTER FUNCTION fold_case RENAME TO other_name
+--> ERROR 2BP01: cannot alter function fold_case(text) because index by_email depends on it
+DROP FUNCTION fold_case
+--> ERROR 2BP01: cannot alter function fold_case(text) because index by_email depends on it
+BEGIN; DELETE FROM users; INSERT INTO users VALUES (2, 'Bob')
+--> BEGIN
+ALTER FUNCTION fold_case STRICT
+--> ERROR 2BP01: cannot alter function fold_case(text) because index by_email depends on it
+ROLLBACK
+--> ROLLBACK
+-- These keep the results.
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE COST 1 LANGUAGE sql AS 'SELECT /* ASCII */  lower( $1 )'
+--> CREATE FUNCTION
+ALTER FUNCTION normalize_email RENAME TO normalize_address
+--> ALTER FUNCTION
+CREATE SCHEMA tenant; CREATE FUNCTION tenant.fold_case(text) RETURNS text RETURN 'a'
+--> CREATE SCHEMA
+CREATE OR REPLACE FUNCTION tenant.fold_case(text) RETURNS text RETURN 'b'
+--> CREATE FUNCTION
+BEGIN; DROP INDEX by_email
+--> BEGIN
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'
+--> CREATE FUNCTION
+CREATE UNIQUE INDEX by_email ON users (normalize_address(email))
+--> CREATE INDEX
+COMMIT
+--> COMMIT
+SELECT id FROM users WHERE normalize_address(email) = 'ANN'
+--> 1
+
+-- Generated columns, partitions and the indexes of materialized views.
+CREATE FUNCTION halve(int) RETURNS int IMMUTABLE RETURN $1 / 2
+--> CREATE FUNCTION
+CREATE TABLE halves (id int, half int GENERATED ALWAYS AS (halve(id)) STORED); INSERT INTO halves VALUES (4)
+--> CREATE TABLE
+ALTER FUNCTION halve STRICT
+--> ERROR 2BP01: cannot alter function halve(integer) because column half of table halves depends on it
+DROP TABLE halves; CREATE TABLE halves (id int) PARTITION BY LIST (halve(id)); CREATE TABLE two PARTITION OF halves FOR VALUES IN (2)
+--> DROP TABLE
+INSERT INTO halves VALUES (4)
+--> INSERT 0 1
+ALTER FUNCTION halve STRICT
+--> ERROR 2BP01: cannot alter function halve(integer) because the bound of partition two depends on it
+DROP TABLE halves; CREATE MATERIALIZED VIEW halves AS SELECT 4 AS id; CREATE INDEX by_half ON halves (halve(id))
+--> DROP TABLE
+ALTER FUNCTION halve STRICT
+--> ERROR 2BP01: cannot alter function halve(integer) because index by_half depends on it
+
+-- Text search configurations that a function names.
+CREATE TEXT SEARCH CONFIGURATION shop (COPY = english)
+--> CREATE TEXT SEARCH CONFIGURATION
+CREATE FUNCTION list_words(text) RETURNS tsvector IMMUTABLE RETURN to_tsvector('shop', $1)
+--> CREATE FUNCTION
+CREATE INDEX by_word ON users USING gin (list_words(email))
+--> CREATE INDEX
+ALTER TEXT SEARCH CONFIGURATION shop ALTER MAPPING FOR asciiword WITH simple
+--> ERROR 2BP01: cannot alter text search configuration shop because index by_word depends on it
+DROP INDEX by_word
+--> DROP INDEX
+CREATE OR REPLACE FUNCTION list_words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS $$ SELECT to_tsvector('public.shop', $1) $$
+--> CREATE FUNCTION
+CREATE INDEX by_word ON users USING gin (list_words(email))
+--> CREATE INDEX
+ALTER TEXT SEARCH CONFIGURATION shop ALTER MAPPING FOR asciiword WITH simple
+--> ERROR 2BP01: cannot alter text search configuration shop because index by_word depends on it
+
+-- Types. The selection of a field does not depend on the others.
+CREATE TYPE address AS (street text, city text); CREATE TYPE state AS ENUM ('open', 'closed')
+--> CREATE TYPE
+CREATE TABLE orders (id int PRIMARY KEY, shipping address, state state); INSERT INTO orders VALUES (1, ('street', 'city'), 'open')
+--> CREATE TABLE
+CREATE INDEX by_city ON orders (((shipping).city))
+--> CREATE INDEX
+ALTER TYPE address ADD ATTRIBUTE postcode text
+--> ALTER TYPE
+CREATE INDEX shipped ON orders (id) WHERE shipping IS NOT NULL
+--> CREATE INDEX
+ALTER TYPE address ADD ATTRIBUTE country text
+--> ERROR 2BP01: cannot alter type address because index shipped depends on it
+ALTER TYPE address DROP ATTRIBUTE postcode
+--> ERROR 2BP01: cannot alter type address because index shipped depends on it
+ALTER TYPE address RENAME ATTRIBUTE postcode TO zip
+--> ALTER TYPE
+CREATE INDEX by_state ON orders (state) WHERE state IS NOT NULL
+--> CREATE INDEX
+ALTER TYPE state RENAME VALUE 'open' TO 'new'
+--> ALTER TYPE
+CREATE FUNCTION get_label(state) RETURNS text IMMUTABLE RETURN $1::text
+--> CREATE FUNCTION
+CREATE INDEX by_label ON orders (get_label(state))
+--> CREATE INDEX
+ALTER TYPE state RENAME VALUE 'new' TO 'open'
+--> ERROR 2BP01: cannot alter type state because index by_label depends on it
+ALTER TYPE state ADD VALUE 'paid' BEFORE 'closed'
+--> ALTER TYPE

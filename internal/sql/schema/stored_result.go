@@ -1,0 +1,182 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/types"
+)
+
+// StoredResult is a part of a table that keeps what expressions have returned for each row: an index, a generated
+// column, or the bound by which the rows have come into a partition.
+type StoredResult struct {
+	// Description names the part in messages.
+	Description string
+	Expressions []string
+}
+
+func (x *Index) listKeyExpressions() (texts []string) {
+	for _, column := range x.Columns {
+		texts = append(texts, column.Expression)
+	}
+	return texts
+}
+
+func callsRoutine(text string) bool { return strings.Contains(text, routineQualifierPrefix) }
+
+// KeyCallsRoutine reports whether a key of x depends on a routine, which may be immutable only by its declaration.
+func (x *Index) KeyCallsRoutine() bool {
+	return slices.ContainsFunc(x.listKeyExpressions(), callsRoutine)
+}
+
+// PredicateCallsRoutine is KeyCallsRoutine for the predicate.
+func (x *Index) PredicateCallsRoutine() bool { return callsRoutine(x.Predicate) }
+
+// CallsRoutine reports whether the key or the predicate of x does.
+func (x *Index) CallsRoutine() bool { return x.PredicateCallsRoutine() || x.KeyCallsRoutine() }
+
+// ListStoredResults returns those of t.
+func (t *Table) ListStoredResults() (results []StoredResult) {
+	add := func(description string, texts ...string) {
+		if texts = slices.DeleteFunc(texts, func(text string) bool { return text == "" }); len(texts) > 0 {
+			results = append(results, StoredResult{description, texts})
+		}
+	}
+	for _, index := range t.Indexes {
+		add("index "+index.Name, append(index.listKeyExpressions(), index.Predicate)...)
+	}
+	for _, column := range t.Columns {
+		add("column "+column.Name+" of table "+t.Name, column.Generated)
+	}
+	if check := t.FindPartitionCheck(); check != nil {
+		add("the bound of partition "+t.Name, check.Expression)
+	}
+	return results
+}
+
+// GetDefinition returns the part of r on which its results depend. A quoted body loses its comments and its layout.
+func (r *Routine) GetDefinition() *Routine {
+	definition := &Routine{
+		Parameters: r.Parameters, Result: r.Result, Language: r.Language, Body: r.Body, BodyForm: r.BodyForm,
+		IsStrict: r.IsStrict, IsSecurityDefiner: r.IsSecurityDefiner, Settings: r.Settings,
+	}
+	if r.BodyForm == StringBody {
+		var body strings.Builder
+		for _, token := range parse.ListTokens(r.Body) {
+			body.WriteString(token.Text + " ")
+		}
+		definition.Body = body.String()
+	}
+	return definition
+}
+
+// ListEvaluationDependencies returns the routines and text search configurations that expressions over the row of
+// relation may use, at any depth. The names in a quoted body are resolved only at run time, so those are estimated.
+func (c *Catalog) ListEvaluationDependencies(relation *Table, expressions ...string) []OID {
+	s := dependencySearch{Catalog: c, database: c.GetNamespace(relation.Namespace).Database}
+	for _, text := range expressions {
+		s.visitStoredText(text)
+	}
+	for _, column := range relation.Columns {
+		isNamed := func(text string) bool { return strings.Contains(text, types.QuoteIdentifier(column.Name)) }
+		if column.Type.Contains(types.RegConfig.Is) && slices.ContainsFunc(expressions, isNamed) {
+			for _, configuration := range c.ListSearchConfigurations(s.database) {
+				s.add(configuration.OID)
+			}
+		}
+	}
+	for i := 0; i < len(s.found); i++ {
+		if routine := c.GetRoutine(s.found[i]); routine != nil {
+			s.visitRoutine(routine)
+		}
+	}
+	return s.found
+}
+
+type dependencySearch struct {
+	*Catalog
+	database OID
+	found    []OID
+}
+
+func (s *dependencySearch) add(oid OID) {
+	if s.GetDescriptor(oid) != nil && !slices.Contains(s.found, oid) {
+		s.found = append(s.found, oid)
+	}
+}
+
+func (s *dependencySearch) visitStoredText(text string) {
+	for _, oid := range append(ListCalledRoutines(text), ListUsedConfigurations(text)...) {
+		s.add(oid)
+	}
+}
+
+func (s *dependencySearch) visitRoutine(routine *Routine) {
+	for _, text := range routine.ListStoredTexts() {
+		s.visitStoredText(*text)
+	}
+	for _, setting := range routine.Settings {
+		if setting.Name == "default_text_search_config" {
+			s.visitQuotedText(routine, setting.Value, true)
+		}
+	}
+	if routine.BodyForm == StringBody {
+		s.visitQuotedText(routine, routine.Body, false)
+	}
+}
+
+// visitQuotedText finds the calls in text, which belongs to caller. A literal may be a statement, or name a configuration.
+func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiteral bool) {
+	tokens := parse.ListTokens(text)
+	for i, token := range tokens {
+		qualifier := ""
+		if i >= 2 && tokens[i-1].Is(".") {
+			qualifier = tokens[i-2].Name
+		}
+		switch {
+		case token.IsString && !isLiteral:
+			s.visitQuotedText(caller, unquoteLiteral(token.Text), true)
+		case token.Name == "":
+		case i+1 < len(tokens) && tokens[i+1].Is("("):
+			s.addMatches(caller, qualifier, func(namespace OID) (oids []OID) {
+				for _, routine := range s.overloads[qualifiedName{namespace, token.Name}] {
+					oids = append(oids, routine.OID)
+				}
+				return oids
+			})
+		case isLiteral:
+			s.addMatches(caller, qualifier, func(namespace OID) []OID {
+				if configuration := s.FindSearchConfiguration(namespace, token.Name); configuration != nil {
+					return []OID{configuration.OID}
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// unquoteLiteral removes the opening delimiter of a string literal, and its single quotes.
+func unquoteLiteral(text string) string {
+	if rest, hasTag := strings.CutPrefix(text, "$"); hasTag {
+		_, text, _ = strings.Cut(rest, "$")
+	}
+	return strings.ReplaceAll(text, "'", " ")
+}
+
+// addMatches adds the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others.
+func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) {
+	var matches []OID
+	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
+		matches = find(namespace.OID)
+	} else if qualifier == "" {
+		if matches = find(caller.Namespace); matches == nil {
+			for _, other := range s.ListNamespaces(s.database) {
+				matches = append(matches, find(other.OID)...)
+			}
+		}
+	}
+	for _, oid := range matches {
+		s.add(oid)
+	}
+}
