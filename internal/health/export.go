@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/placement"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/topology"
 )
 
@@ -75,19 +78,44 @@ func (m *Monitor) describeGroupExport(view *topology.Topology, group *topology.G
 	return Problems{{Kind: GroupUnrecoverable, Nodes: status.UnreadyNodes, Group: group.ID, Message: message}}
 }
 
-// ListExcludedTables returns the sorted, qualified names of the tables whose rows in region have no copy elsewhere.
-func ListExcludedTables(catalog *schema.Catalog, view *topology.Topology, region clusterid.RegionID) []string {
-	names := []string{}
+// ListExcludedTables returns the sorted, qualified names of the tables that a recovery could not keep whole if region
+// were destroyed now. It only counts those in the databases to which role cannot connect.
+func ListExcludedTables(
+	catalog *schema.Catalog, view *topology.Topology, reports placement.Reports, region clusterid.RegionID, role schema.OID,
+) []string {
+	var lostSpans []kvkey.Span
+	for _, partition := range view.Partitions {
+		for _, entry := range partition.Entries {
+			if partition.ID.Home == region && !reports.CanRecover(view.Groups[entry.Group]) {
+				lostSpans = append(lostSpans, entry.Span)
+			}
+		}
+	}
+	hasLostRows := func(index *table.Index) bool {
+		prefix := index.AppendPrefix(nil, region)
+		return slices.ContainsFunc(lostSpans, func(span kvkey.Span) bool {
+			_, hasRows := kvkey.GetIndexSpan(prefix, span)
+			return hasRows
+		})
+	}
+	names, hiddenCount := []string{}, 0
 	for _, relation := range catalog.ListBaseTables() {
 		partition := relation.Locality.Partition
 		if relation.Locality.Kind == schema.RegionalByRow {
 			partition.Home = region
 		}
-		if partition.Home == region && view.IsExcluded(partition) {
+		switch {
+		case partition.Home != region:
+		case !view.IsExcluded(partition) && !slices.ContainsFunc(table.NewLayout(relation, view.Regions).Indexes, hasLostRows):
+		case catalog.HasPrivilege(role, catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database), schema.Connect):
 			names = append(names, QualifyTableName(catalog, relation))
+		default:
+			hiddenCount++
 		}
 	}
-	slices.Sort(names)
+	if slices.Sort(names); hiddenCount > 0 {
+		names = append(names, fmt.Sprint(hiddenCount, " in other databases"))
+	}
 	return names
 }
 

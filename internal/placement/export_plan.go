@@ -152,9 +152,8 @@ func (p *exportPlanner) listCurrentWitnesses(group *topology.Group) []clusterid.
 // countContinuingWitnesses returns the number of current witnesses whose log a recovery could replay on the store of
 // standby.
 func (p *exportPlanner) countContinuingWitnesses(group *topology.Group, standby clusterid.NodeID) (count int) {
-	replica := p.reports[standby].FindReplica(group.ID)
 	for _, node := range p.listCurrentWitnesses(group) {
-		if replica.IsStoreExported && p.reports[node].FindWitness(group.ID).FirstIndex <= replica.DurableIndex+1 {
+		if p.reports.continuesStandby(group.ID, node, standby) {
 			count++
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -93,6 +94,20 @@ func (r *NodeReport) FindWitness(group clusterid.GroupID) WitnessReport {
 
 // Reports holds the reports of the nodes that answered.
 type Reports map[clusterid.NodeID]*NodeReport
+
+// CanRecover reports whether the standbys and witnesses among r could rebuild group after the loss of its region.
+func (r Reports) CanRecover(group *topology.Group) bool {
+	return group.ExportState == topology.Exported && slices.ContainsFunc(group.Witnesses, func(witness clusterid.NodeID) bool {
+		isContinued := func(standby clusterid.NodeID) bool { return r.continuesStandby(group.ID, witness, standby) }
+		return r[witness].FindWitness(group.ID).FirstIndex == 1 || slices.ContainsFunc(group.Standbys, isContinued)
+	})
+}
+
+// continuesStandby reports whether a recovery could replay the log that witness has of group on the store of standby.
+func (r Reports) continuesStandby(group clusterid.GroupID, witness, standby clusterid.NodeID) bool {
+	log, replica := r[witness].FindWitness(group), r[standby].FindReplica(group)
+	return log.Closed != 0 && replica.IsStoreExported && log.FirstIndex <= replica.DurableIndex+1
+}
 
 // FindLeader returns the node that reports leading group, or 0.
 func (r Reports) FindLeader(group clusterid.GroupID) clusterid.NodeID {

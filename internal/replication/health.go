@@ -22,7 +22,7 @@ type Health struct {
 // GroupHealth describes the faults of a group, as this node's replica sees them.
 type GroupHealth struct {
 	Group clusterid.GroupID
-	// IsUnavailable is set while the replica neither leads with a quorum nor receives the group's log.
+	// IsUnavailable is set while the replica neither leads with a quorum nor receives the group's log or a snapshot.
 	IsUnavailable bool
 	// WithholdsVote is set while the member waits for a check of its disk (S12), which AwaitedNodes have not answered.
 	WithholdsVote bool
@@ -64,7 +64,7 @@ func (g *Group) getHealth() GroupHealth {
 		return health
 	}
 	hasLeader := g.member != nil && now < g.member.contactUntil
-	hasSource := g.subscriber.HasWorkingSource() || g.isFedByWitness() || g.isApplyPaused()
+	hasSource := g.subscriber.HasWorkingSource() || g.isFedByWitness() || g.isApplyPaused() || g.isFetching
 	health.IsUnavailable = !hasLeader && !hasSource && g.manager.isListed(g.placement)
 	if m := g.member; m != nil && m.withholdsVote() {
 		health.WithholdsVote = true

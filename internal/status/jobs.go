@@ -33,7 +33,8 @@ type Job struct {
 	LastError     string   `json:"lastError"`
 }
 
-// listJobs returns the jobs that user may see: the active ones, oldest first, and then those that ended last.
+// listJobs returns the jobs that user may see: first those with an error, and last the scheduled ones. Otherwise the
+// active ones, oldest first, precede those that ended last.
 func (p *Page) listJobs(ctx context.Context, user string) []Job {
 	catalog, _, catalogErr := p.Engine.ReadRecentCatalog(ctx)
 	statuses, err := p.Health.Jobs.ListStatuses(ctx,
@@ -47,12 +48,15 @@ func (p *Page) listJobs(ctx context.Context, user string) []Job {
 		return role == nil || !catalog.CanManageWorkOf(role.OID, job.Owner) || getAge(job) > maxEndedJobAge
 	})
 	slices.SortFunc(statuses, func(a, b jobs.Status) int {
-		return cmp.Or(cmp.Compare(getAge(a), getAge(b)), a.CreateTime.Compare(b.CreateTime))
+		return cmp.Or(rankJob(a)-rankJob(b), cmp.Compare(getAge(a), getAge(b)), a.CreateTime.Compare(b.CreateTime))
 	})
-	for _, status := range statuses[:min(len(statuses), maxListedJobs)] {
+	for _, status := range statuses {
 		job := Job{
 			ID: status.ID, Kind: status.Kind, State: status.State, Description: status.Description,
 			RowCount: status.RowCount, RowsPerSecond: status.RowsPerSecond, LastError: status.ErrorText,
+		}
+		if status.ErrorText != "" && !status.ErrorTime.IsZero() {
+			job.LastError = status.ErrorTime.UTC().Format(time.RFC3339) + ": " + status.ErrorText
 		}
 		if status.Fraction >= 0 {
 			job.Fraction = &status.Fraction
@@ -60,4 +64,15 @@ func (p *Page) listJobs(ctx context.Context, user string) []Job {
 		listed = append(listed, job)
 	}
 	return listed
+}
+
+// rankJob keeps the many periodic jobs of expiry and garbage collection from displacing those that need attention.
+func rankJob(job jobs.Status) int {
+	switch {
+	case job.ErrorText != "":
+		return 0
+	case job.State == "scheduled" || job.Kind == "row expiry":
+		return 2
+	}
+	return 1
 }

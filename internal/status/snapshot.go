@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/health"
+	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/topology"
@@ -22,6 +23,8 @@ type Snapshot struct {
 	HotRows []HotRow `json:"hotRows"`
 	// Jobs is nil while the node cannot read them.
 	Jobs []Job `json:"jobs"`
+	// OmittedJobCount is the number of further jobs.
+	OmittedJobCount int `json:"omittedJobCount"`
 }
 
 // Region holds the measurements of one region's nodes, by the name of the other region.
@@ -32,7 +35,7 @@ type Region struct {
 	RoundTripsMS map[string]float64  `json:"roundTripsMs"`
 	ClosedLagsMS map[string]float64  `json:"closedLagsMs"`
 	Export       health.RegionExport `json:"export"`
-	// ExcludedTables is nil while the node cannot read the schema.
+	// ExcludedTables is nil while the node cannot read the schema, or is cut off and in another region.
 	ExcludedTables []string `json:"excludedTables"`
 }
 
@@ -71,21 +74,27 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	snapshot := &Snapshot{
 		ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()),
 	}
-	catalog, _, catalogErr := p.Engine.ReadRecentCatalog(ctx)
+	catalog, isCatalogStale, catalogErr := p.Engine.ReadRecentCatalog(ctx)
 	if catalogErr == nil {
 		snapshot.HotRows = p.listHotRows(catalog, reports, user)
 	}
-	snapshot.Jobs = <-listedJobs
+	jobs := <-listedJobs
+	snapshot.Jobs, snapshot.OmittedJobCount = jobs[:min(len(jobs), maxListedJobs)], max(len(jobs)-maxListedJobs, 0)
 	diagnosis := <-diagnosed
 	snapshot.Problems = diagnosis.Summarize()
-	regions := view.ListRegions()
+	regions, copies := view.ListRegions(), placement.Reports{}
+	for node, report := range reports {
+		copies[node] = &report.NodeReport
+	}
 	for _, region := range regions {
 		described := Region{
 			Name: view.GetRegionName(region), RoundTripsMS: map[string]float64{}, ClosedLagsMS: map[string]float64{},
 			Export: p.Health.DescribeExport(region),
 		}
-		if catalogErr == nil {
-			described.ExcludedTables = health.ListExcludedTables(catalog, view, region)
+		if (catalogErr != nil || isCatalogStale) && region != host.Region {
+			described.Export.LagMS = nil // It would measure how long this node has been cut off.
+		} else if catalogErr == nil && catalog.FindRole(user) != nil {
+			described.ExcludedTables = health.ListExcludedTables(catalog, view, copies, region, catalog.FindRole(user).OID)
 		}
 		snapshot.Regions = append(snapshot.Regions, described)
 	}

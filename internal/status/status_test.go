@@ -2,17 +2,23 @@ package status_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/status"
+	"regionsql/internal/testutil"
 )
 
 // fetchSnapshot takes an authority of the form user:password@host.
@@ -61,6 +67,9 @@ func TestSnapshotMeasuresTheClusterAndSurvivesIsolation(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		snapshot = fetchSnapshot(t, cluster, "root:secret@node3")
 		expectNear(t, "the lag during isolation", snapshot.Regions[2].ClosedLagsMS["global"], 20_000, 3000)
+		if east := snapshot.Regions[0]; east.Export.LagMS != nil || east.ExcludedTables != nil {
+			t.Errorf("us-east is %+v, expected an unknown export lag and unknown tables", east)
+		}
 		if snapshot.Nodes[0].Activity != nil || snapshot.Nodes[2].Activity == nil {
 			t.Errorf("the nodes are %+v, expected only node 3 to answer", snapshot.Nodes)
 		}
@@ -102,8 +111,8 @@ func TestJobsAreShownToTheirOwnersAndExpire(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		jobs := fetchSnapshot(t, cluster, "root:secret@node1").Jobs
-		if len(jobs) != 2 || jobs[0].State != "scheduled" || jobs[1].State != "failed" || jobs[1].LastError == "" {
-			t.Errorf("the jobs are %+v, expected a scheduled garbage collection and a failed index build", jobs)
+		if len(jobs) != 2 || jobs[1].State != "scheduled" || jobs[0].State != "failed" || jobs[0].LastError == "" {
+			t.Errorf("the jobs are %+v, expected a failed index build and a scheduled garbage collection", jobs)
 		}
 		if jobs := fetchSnapshot(t, cluster, "monitor:watch@node1").Jobs; len(jobs) != 0 {
 			t.Errorf("another role sees %+v", jobs)
@@ -111,6 +120,73 @@ func TestJobsAreShownToTheirOwnersAndExpire(t *testing.T) {
 		time.Sleep(12 * time.Minute)
 		if jobs := fetchSnapshot(t, cluster, "root:secret@node1").Jobs; len(jobs) != 0 {
 			t.Errorf("the page still shows %+v", jobs)
+		}
+	})
+}
+
+func TestExpiryJobsDisplaceNoFailedJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+		connection := cluster.Connect(1)
+		for i := range 21 {
+			servertest.Execute(t, connection, fmt.Sprintf("CREATE TABLE carts%d (used timestamptz) WITH (ttl = '1 day', ttl_column = 'used')", i))
+		}
+		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT count(*) = 21 FROM regionsql.jobs WHERE kind = 'row expiry'")
+		servertest.Execute(t, connection, "CREATE TABLE items AS VALUES (1), (1)")
+		if _, err := connection.Exec(t.Context(), "CREATE UNIQUE INDEX ON items (column1)"); err == nil {
+			t.Fatal("the index has duplicates")
+		}
+		time.Sleep(time.Second)
+		if snapshot := fetchSnapshot(t, cluster, "root:secret@node1"); snapshot.Jobs[0].State != "failed" || snapshot.OmittedJobCount != 3 {
+			t.Errorf("the first job is %+v and %d are omitted, expected the index build and 3", snapshot.Jobs[0], snapshot.OmittedJobCount)
+		}
+	})
+}
+
+func TestTablesOfInaccessibleDatabasesAreOnlyCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		servertest.Execute(t, cluster.Connect(1), `CREATE TABLE orders (id int) WITH (read_replicas = 0);
+			CREATE USER monitor PASSWORD 'watch'; REVOKE CONNECT ON DATABASE defaultdb FROM PUBLIC`)
+		tables := fetchSnapshot(t, cluster, "monitor:watch@node1").Regions[0].ExcludedTables
+		if !slices.Equal(tables, []string{"1 in other databases"}) {
+			t.Errorf("the role sees the tables %q", tables)
+		}
+	})
+}
+
+func TestFirstSnapshotOfAStandbyIsNoOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var snapshotCount atomic.Int32
+		delaySnapshot := func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "/import/") {
+				snapshotCount.Add(1)
+				time.Sleep(8 * time.Second)
+			}
+			return nil
+		}
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(_ clusterid.NodeID, config *server.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(delaySnapshot))
+		}})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE orders (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO orders VALUES (1)")
+		time.Sleep(10 * time.Second)
+		testutil.RequireNoError(t, cluster.GetServer(1).Placement().Host.Engine.Flush())
+		cluster.Restart(1) // The leader no longer caches the first entries.
+		cluster.WaitUntilReady(1)
+		time.Sleep(10 * time.Second)
+		connection = cluster.Connect(1)
+		servertest.Execute(t, connection, "SELECT regionsql.set_region('us-east', 'all', NULL)")
+		for range 30 {
+			outages := servertest.QueryValue[[]string](t, connection, "SELECT array_agg(message) FROM regionsql.problems WHERE kind = 'group_unavailable'")
+			if len(outages) > 0 {
+				t.Fatalf("the cluster reports %q", outages)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		if snapshotCount.Load() == 0 {
+			t.Error("the standby has needed no snapshot")
 		}
 	})
 }

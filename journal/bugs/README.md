@@ -452,3 +452,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An argument of `EXECUTE` lost its writes](execute-argument-loses-writes.md) | It ran as a statement of its own |
 | [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |
 | [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |
+| [The status page called tables safe that a recovery would lose](status-misreports-region-loss.md) | The list follows the copies that answer, and not the settings |

@@ -28,7 +28,7 @@ func init() {
 
 func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 	controller, catalogs := getController(&c.Context), new(schema.Cache)
-	view := controller.Registry.Get()
+	resolver, view, reports := getResolver(&c.Context), controller.Registry.Get(), controller.CollectReports(c.Ctx)
 	for _, region := range view.ListRegions() {
 		state, err := ddl.NewRegionEditor(controller.Store, catalogs, region).GetState(c.Ctx)
 		if err != nil {
@@ -43,7 +43,7 @@ func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 			lag = types.NewFloat(*export.LagMS)
 		}
 		var excludedTables []types.Value
-		for _, name := range health.ListExcludedTables(getResolver(&c.Context).Catalog, view, region) {
+		for _, name := range health.ListExcludedTables(resolver.Catalog, view, reports, region, resolver.User) {
 			excludedTables = append(excludedTables, types.NewString(name))
 		}
 		rows = append(rows, []types.Value{

@@ -9,6 +9,7 @@
  * @property {{kind: string, message: string}[]} problems causes first
  * @property {HotRow[] | null} hotRows
  * @property {Job[] | null} jobs
+ * @property {number} omittedJobCount
  *
  * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>,
  *   export: RegionExport, excludedTables: string[] | null}} Region

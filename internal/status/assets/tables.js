@@ -50,7 +50,12 @@ export function renderRegions({ regions }) {
       getText: (region) => formatMilliseconds(region.export.lagMs),
       isWarning: (region) => (region.export.lagMs ?? 0) > DELAY_WARNING_MS,
     },
-    { title: "Excluded tables", className: "message", getText: (region) => region.excludedTables?.join(", ") ?? "unknown" },
+    {
+      title: "Tables that would be lost",
+      className: "message",
+      getText: (region) => region.excludedTables?.join(", ") ?? "unknown",
+      isWarning: (region) => region.export.setting === "all" && region.excludedTables?.length !== 0,
+    },
   ]);
 }
 
@@ -117,8 +122,10 @@ export function renderNodes({ nodes, servingNode, maxClockOffsetMs }, earlier) {
 }
 
 /** @param {Snapshot} snapshot */
-export function renderJobs({ jobs }) {
-  getElement("#job-section").toggleAttribute("hidden", !jobs?.length);
+export function renderJobs({ jobs, omittedJobCount }) {
+  getElement("#job-section").toggleAttribute("hidden", jobs?.length === 0);
+  const omission = omittedJobCount > 0 ? `${omittedJobCount} more are not shown.` : "";
+  getElement("#job-note").textContent = jobs ? omission : "Unknown, because this node cannot read them.";
   renderTable("#jobs", jobs ?? [], [
     { title: "Job", getText: (job) => job.id },
     { title: "Kind", getText: (job) => job.kind },
