@@ -90,6 +90,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} requests wait for locks in group {{ $labels.group }}; see pg_locks"
+      - alert: RegionsqlRecoveredPanic
+        expr: increase(regionsql_recovered_panics_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A bug has failed a statement or a task on {{ $labels.instance }}; its log has the stack"
       - alert: RegionsqlCertificateExpiring
         expr: regionsql_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 5m

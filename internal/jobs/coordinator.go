@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -71,7 +72,7 @@ func (r *Registry) repeatOnCoordinator(description string, requests <-chan struc
 			dueTime = time.Time{}
 			r.metrics.setActiveJobs(nil)
 		} else if !time.Now().Before(dueTime) {
-			if err := work(r.ctx); err == nil {
+			if err := invariant.RunRecovering(r.config.Logger, description, func() error { return work(r.ctx) }); err == nil {
 				dueTime = time.Now().Add(scanInterval)
 			} else if r.ctx.Err() == nil {
 				r.config.Logger.Warn(description+" failed and will be repeated", "error", err)
@@ -86,7 +87,7 @@ func (r *Registry) discoverJobs(ctx context.Context) (err error) {
 	r.mutex.Unlock()
 	for _, kind := range kinds {
 		if kind.Discover != nil {
-			err = errors.Join(err, kind.Discover(ctx))
+			err = errors.Join(err, invariant.RunRecovering(r.config.Logger, "the search for jobs", func() error { return kind.Discover(ctx) }))
 		}
 	}
 	return errors.Join(err, r.trimHistory(ctx))

@@ -2,13 +2,13 @@ package jobs
 
 import (
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs/jobspb"
 )
@@ -73,14 +73,14 @@ func (e finalError) Unwrap() error { return e.error }
 
 // recoverPanic, when deferred, keeps a bug that a user's expression reaches from stopping every node that resumes the job.
 func (r *Registry) recoverPanic(err *error) {
-	value := recover()
-	if value == nil {
-		return
+	if value := recover(); value != nil {
+		*err = invariant.ConvertPanic(r.config.Logger, "job", value)
 	}
-	if *err = pgerror.GetRaised(value); *err == nil {
-		r.config.Logger.Error("job panicked", "panic", value, "stack", string(debug.Stack()))
-		*err = fmt.Errorf("internal error in a job: %v", value)
-	}
+}
+
+// startInGroup runs task, with recoverPanic, on a goroutine of group.
+func (r *Registry) startInGroup(group *errgroup.Group, task func() error) {
+	group.Go(func() error { return invariant.RunRecovering(r.config.Logger, "job", task) })
 }
 
 func encodeError(err error) *jobspb.Error {

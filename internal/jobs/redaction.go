@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
-	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
@@ -48,8 +47,7 @@ func (r *Registry) findUnredactedError(id int64) *jobspb.Error {
 
 func (r *Registry) serveUnredactedError(call transport.Request) {
 	id, _ := binary.Varint(call.Payload)
-	reply, err := proto.Marshal(r.findUnredactedError(id))
-	invariant.Assert(err == nil, "an Error has only valid strings")
+	reply, _ := proto.Marshal(r.findUnredactedError(id)) // Without a valid reply, the caller uses the stored form.
 	call.Reply(reply)
 }
 
@@ -61,8 +59,9 @@ func (r *Registry) fetchUnredactedError(ctx context.Context, record *jobspb.Reco
 		defer cancel()
 		request := binary.AppendVarint(nil, record.Id)
 		reply, err := r.config.Router.Transport.Call(ctx, node, transport.Foreground, protocol.MethodGetJobError, request)
-		unredacted = new(jobspb.Error)
-		invariant.Assert(err != nil || proto.Unmarshal(reply, unredacted) == nil, "a peer sends a valid Error")
+		if unredacted = new(jobspb.Error); err != nil || proto.Unmarshal(reply, unredacted) != nil {
+			unredacted = nil
+		}
 	}
 	if unredacted.GetCode() != record.Error.GetCode() {
 		return decodeError(record.Error)

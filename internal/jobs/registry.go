@@ -162,7 +162,10 @@ func (r *Registry) startTask(task func()) (isStarted bool) {
 	if r.ctx.Err() != nil {
 		return false
 	}
-	r.tasks.Go(task)
+	r.tasks.Go(func() {
+		defer r.recoverPanic(new(error))
+		task()
+	})
 	return true
 }
 

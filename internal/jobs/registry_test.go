@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
@@ -104,6 +105,7 @@ func TestOnlyTransientErrorsAreRetried(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
+				invariant.AllowPanics(t)
 				startTime := time.Now()
 				r := newTestRegistry(t, kvtest.NewStore(), func(kv.Txn) error {
 					if time.Since(startTime) >= test.duration {
@@ -203,6 +205,23 @@ func TestRecordOfALaterFormatIsKeptButNotRun(t *testing.T) {
 		paused := pgerror.Must(r.loadRecord(t.Context(), 1))
 		if paused.Kind != "test" || paused.Epoch != 6 || hex.EncodeToString(paused.ProtoReflect().GetUnknown()) != unknownField {
 			t.Errorf("the paused record is %v, expected epoch 6 and the unknown field", paused)
+		}
+	})
+}
+
+func TestPeriodicTaskIsRepeatedAfterAPanic(t *testing.T) {
+	invariant.AllowPanics(t)
+	synctest.Test(t, func(t *testing.T) {
+		r, callCount := newTestRegistry(t, kvtest.NewStore(), nil), 0
+		r.RunPeriodicTask("a test", func(context.Context) error {
+			if callCount++; callCount == 1 {
+				panic("a bug in a task")
+			}
+			r.Close()
+			return nil
+		})
+		if callCount != 2 {
+			t.Errorf("the task ran %d times, expected 2", callCount)
 		}
 	})
 }

@@ -49,7 +49,7 @@ func (w *worker) startSortedBatch(ctx context.Context, batches *errgroup.Group) 
 		buffers.Release(1)
 		return err
 	}
-	batches.Go(func() error {
+	w.registry.startInGroup(batches, func() error {
 		defer buffers.Release(1)
 		for _, index := range list.indexes {
 			if err := w.commitEntries(ctx, index); err != nil {
@@ -71,14 +71,14 @@ func (w *worker) runPaced(
 	start := func(byteCount int, task func() error) error {
 		release, err := w.registry.pacer.admitBatch(ctx, byteCount)
 		if err == nil {
-			tasks.Go(func() error {
+			w.registry.startInGroup(tasks, func() error {
 				defer release()
 				return task()
 			})
 		}
 		return err
 	}
-	tasks.Go(func() error { return produce(ctx, start) })
+	w.registry.startInGroup(tasks, func() error { return produce(ctx, start) })
 	return tasks.Wait()
 }
 

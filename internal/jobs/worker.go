@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs/jobspb"
@@ -29,11 +29,16 @@ const (
 
 func (r *Registry) serveWork(call transport.Request) {
 	request := new(jobspb.WorkRequest)
-	invariant.Assert(proto.Unmarshal(call.Payload, request) == nil, "a peer sends a valid WorkRequest")
 	reply := func(response *jobspb.WorkResponse) {
 		payload, err := proto.Marshal(response)
-		invariant.Assert(err == nil, "a WorkResponse has only valid strings")
+		if err != nil {
+			payload = codec.MarshalProtobuf(newFailedResponse(request, err))
+		}
 		call.Reply(payload)
+	}
+	if err := proto.Unmarshal(call.Payload, request); err != nil {
+		reply(newFailedResponse(request, err))
+		return
 	}
 	isStarted := r.startTask(func() {
 		response := r.runWork(r.ctx, request)
@@ -162,7 +167,7 @@ func (w *worker) runBatches(ctx context.Context) error {
 	if w.deadline = time.Now().Add(WorkDuration); w.request.IsSorted {
 		start = w.startSortedBatch
 	}
-	batches.Go(func() error {
+	w.registry.startInGroup(batches, func() error {
 		for w.mayReadMore() {
 			if err := start(ctx, batches); err != nil {
 				return err
@@ -193,7 +198,7 @@ func (w *worker) startBatch(ctx context.Context, batches *errgroup.Group) error 
 	}
 	started := &startedBatch{firstKey: keys[0]}
 	w.batches, w.unread.Start = append(w.batches, started), getNextKey(keys[len(keys)-1])
-	batches.Go(func() error {
+	w.registry.startInGroup(batches, func() error {
 		defer release()
 		if err := new(memory.Meter).Add(byteCount); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
@@ -191,6 +192,7 @@ func TestStatementRestartsUntilRowsAreSent(t *testing.T) {
 }
 
 func TestPanicFailsOnlyTheTransaction(t *testing.T) {
+	invariant.AllowPanics(t)
 	synctest.Test(t, func(t *testing.T) {
 		store := &faultyStore{Store: kvtest.NewStore()}
 		connection := startNode(t, store).Connect(t)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/health"
 	"regionsql/internal/placement"
 )
@@ -58,6 +59,7 @@ var (
 	problemCount      = newGauge("problems", "Problems that the node sees.", "kind")
 	problemInfo       = newGauge("problem_info", "1 for each node of a problem.", "kind", "node", "region", "group")
 	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
+	recoveredPanics   = newCounter("recovered_panics", "Bugs that have failed a statement or a task, and are in the log.")
 	freeDiskBytes     = newGauge("disk_free_bytes", "Free space of the data directory's file system.")
 	reservedDiskBytes = newGauge("disk_reserved_bytes", "Free space below which the disk counts as full.")
 	lockWaiterCount   = newGauge("lock_waiters", "Requests that wait for a lock in a group that the node leads.",
@@ -89,6 +91,7 @@ func (c *nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	defer n.tasks.Done()
 	samples <- nodeInfo.makeSample(1, fmt.Sprint(n.identity.Load().node), n.Region, n.Zone, n.Version)
+	samples <- recoveredPanics.makeSample(float64(invariant.CountRecoveredPanics()))
 	c.collectStorage(samples)
 	c.collectReplicas(samples)
 	c.collectWitnesses(samples)

@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
@@ -86,10 +87,11 @@ func (e *Engine) serveAnalyze(request transport.Request) {
 		return
 	}
 	go func() {
+		defer request.Reply(codec.MarshalProtobuf(&message))
+		defer invariant.RecoverPanic(e.config.Logger, "ANALYZE for a peer", new(error))
 		catalog, err := e.node.ReadCatalog(e.ctx, kv.StatementOptions{UnavailableTimeout: analyzeTimeout})
 		if oid := schema.OID(message.Table); err == nil && catalog.GetTable(oid) != nil {
 			e.node.TableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(oid))
 		}
-		request.Reply(codec.MarshalProtobuf(&message))
 	}()
 }

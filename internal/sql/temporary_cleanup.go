@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -82,7 +83,10 @@ func (e *Engine) dropReleasedNamespaces() {
 			return
 		case <-e.temporaryNamespaces.releases:
 		}
-		if err := e.schemaChanges.DropTemporaryNamespaces(e.ctx, e.temporaryNamespaces.takeReleasedNames()...); err != nil {
+		err := invariant.RunRecovering(e.config.Logger, "the removal of temporary tables", func() error {
+			return e.schemaChanges.DropTemporaryNamespaces(e.ctx, e.temporaryNamespaces.takeReleasedNames()...)
+		})
+		if err != nil {
 			e.config.Logger.Debug("temporary tables were not dropped at the end of their session", "error", err)
 		}
 	}

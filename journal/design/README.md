@@ -145,3 +145,4 @@
 | [Discarded statements](discarded-statements.md) | The transaction keeps the error of a restart until a retry loop acknowledges it |
 | [Effects of expressions](expression-effects.md) | One rule for every path that evaluates an expression early, twice or elsewhere |
 | [Keeping an index equal to its expression](stored-results.md) | Refuse a change of meaning while there are rows; verify the entries of routines |
+| [Which panics stop a node](panic-boundaries.md) | Only those in replicated state; others fail their statement or task, and every test |

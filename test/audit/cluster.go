@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/base/invariant"
 )
 
 // recoveryTimeout bounds the time that a cluster without faults may take to answer.
@@ -118,7 +120,7 @@ func retryUntilRecovered(ctx context.Context, attempt func(context.Context) erro
 	}
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*` + invariant.LogSuffix + `").*`)
 
 // checkLogs returns an error for each node that has logged a crash or a data race.
 func (c *cluster) checkLogs() error {

@@ -4,6 +4,7 @@ package main
 var faultMutations = []mutation{
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "kv/host/replica.go", "AssertNoPanic(recover())", "AssertNoPanic(nil)"},
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "base/invariant/invariant.go", "AssertNoPanic(recover())", ""},
+	{"kv/host", "TestPanicInAReadFailsOnlyItsRequest", "kv/replica/read.go", "return refuseRead(protocol.InternalError)", "return refuseRead(protocol.NotLeader)"},
 	{"replication", "TestS12UnstartedLogReportsItsCommittedVoters", "replication/voter_report.go", "max(l.committedIndex, l.hardState.Commit)", "l.committedIndex"},
 	{"replication", "TestS12VoterRemembersTheCopyOfADiskThatItHasConfirmed", "replication/verification.go", "!m.confirmProcess(from)", "false"},
 	{"replication", "TestS12LeaderAloneDoesNotConfirmASuspectDisk", "replication/verification.go", "voterCount >= 2*(unresponsiveCount+1)", "unresponsiveCount <= voterCount"},

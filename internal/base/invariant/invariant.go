@@ -3,8 +3,9 @@
 //
 // No client input and no lost, late or duplicated message may reach a failing assertion; those are errors.
 //
-// A violation ends the process without unwinding the stack. A panic could be recovered, by a session or by net/http,
-// and its deferred calls would release the mutex of the corrupt state and send the replies of an unfinished step.
+// A violation of Assert, which is for state that requests share, ends the process without unwinding the stack. A panic could
+// be recovered, and its deferred calls would release the mutex of the corrupt state and send the replies of an unfinished step.
+// AssertLocal fails only its request (boundary.go).
 package invariant
 
 import (

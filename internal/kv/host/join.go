@@ -1,7 +1,7 @@
 package host
 
 import (
-	"regionsql/internal/kv"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -36,7 +36,7 @@ func (c *remoteCall) maybeStartJoin(response *protocol.Response) bool {
 		return false
 	}
 	join := &c.join
-	keys := join.deriveKeys(c.host.DeriveKey, scan, response.Pages)
+	keys := join.deriveKeys(c.host, scan, response.Pages)
 	if len(keys) == 0 {
 		return false
 	}
@@ -49,12 +49,13 @@ func (c *remoteCall) maybeStartJoin(response *protocol.Response) bool {
 }
 
 // deriveKeys returns a key for each pair of pages, or nil.
-func (j *joinCall) deriveKeys(deriveKey kv.KeyDeriver, scan *protocol.ReadRequest, pages []protocol.Page) [][]byte {
+func (j *joinCall) deriveKeys(h *Host, scan *protocol.ReadRequest, pages []protocol.Page) [][]byte {
+	var err error
+	defer invariant.RecoverPanic(h.Logger, "a join", &err)
 	keys := j.request.Keys[:0]
 	for _, page := range pages {
 		for _, pair := range page.Pairs {
-			var err error
-			j.key, err = deriveKey(j.key[:0], scan.Join.KeyRecipe, pair)
+			j.key, err = h.DeriveKey(j.key[:0], scan.Join.KeyRecipe, pair)
 			if err != nil || len(keys) == maxJoinedKeys {
 				return nil
 			}

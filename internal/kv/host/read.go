@@ -3,7 +3,9 @@ package host
 import (
 	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -96,4 +98,12 @@ func (r *Replica) waitForHorizonLocked(read *replica.Read, awaited *horizon, tar
 		}
 	}
 	return &protocol.Response{Status: protocol.NotReady}
+}
+
+// evaluatePredicate lets a row match if Config.EvaluatePredicate panics. That changes no state, but runs within steps.
+func (h *Host) evaluatePredicate(predicate kv.Predicate, key []byte, rows kv.RowRange) (mayMatch bool) {
+	var err error
+	defer invariant.RecoverPanic(h.Logger, "a predicate", &err)
+	mayMatch = true
+	return h.EvaluatePredicate.MayMatch(predicate, key, rows)
 }

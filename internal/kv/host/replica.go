@@ -93,6 +93,7 @@ func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStor
 	r.closed.scheduler = h.Transport.GetScheduler()
 	config := replica.Config{
 		Group:         group,
+		Logger:        h.Logger,
 		Versions:      mvcc.NewTable(r.store, &r.mutex),
 		MaxOffset:     h.Clock.MaxOffset(),
 		Closed:        &r.closed,
@@ -101,7 +102,7 @@ func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStor
 		RunUnlocked:   r.runUnlocked,
 		ReportWait:    protocol.ReportWait,
 	}
-	config.Versions.EvaluatePredicate = h.EvaluatePredicate
+	config.Versions.EvaluatePredicate = h.evaluatePredicate
 	if group.ID == clusterid.GlobalGroup {
 		r.global = global.NewMachine(config, h.holder, h.GetTopology)
 		r.machine, r.state = r.global, &r.global.State

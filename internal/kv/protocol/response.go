@@ -59,6 +59,9 @@ const (
 	NotExported
 	// Discarded means that a recovery has discarded a timestamp of an ExportDependency.
 	Discarded
+	// InternalError means that a read has panicked, as it would on every replica. It needs no cluster version, because
+	// a gateway reports XX000 for a status that it does not know.
+	InternalError
 )
 
 // MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds

@@ -9,6 +9,7 @@
 package replica
 
 import (
+	"log/slog"
 	"time"
 
 	"regionsql/internal/base/codec"
@@ -86,6 +87,8 @@ type Horizon interface{ Get() hlc.Timestamp }
 type Config struct {
 	Group    *topology.Group
 	Versions *mvcc.Table
+	// Logger receives only the panics of reads.
+	Logger *slog.Logger
 	// MaxOffset bounds the difference between any two clocks.
 	MaxOffset time.Duration
 	// Closed is the timestamp through which every write is known here, committed or as an intent.

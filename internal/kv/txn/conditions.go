@@ -119,7 +119,7 @@ func newZeroDelta(condition *conditionRead, earlier *bufferedWrite) protocol.Wri
 func combineDeltas(earlier *bufferedWrite, write protocol.Write) protocol.Write {
 	write.Value = write.Hold.Total
 	if earlier != nil {
-		invariant.Assert(earlier.Kind == protocol.Add, "no delta follows a replacement")
+		invariant.AssertLocal(earlier.Kind == protocol.Add, "no delta follows a replacement")
 		write.Hold = &protocol.Hold{
 			Total:       write.Hold.Total,
 			Guards:      protocol.AddConditions(slices.Clone(earlier.Hold.Guards), write.Hold.Guards),

@@ -1,8 +1,14 @@
 package txn_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
 )
 
 // docs/failure-modes.md describes each scenario.
@@ -56,5 +62,26 @@ func TestLaterInsertIsNeverVisibleWithoutEarlierInsert(t *testing.T) {
 		// The slow clock puts the second insert below the snapshot, so only the commit can refuse.
 		expectEqual(c, "second row", observer.get(second), 1)
 		c.expectCode(observer.put(newKey(partitionA, "result"), 1).tryCommit(), "40001")
+	})
+}
+
+func TestReadThatHasPanickedIsNotSentToAnotherReplica(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		var requestCount atomic.Int32
+		for _, node := range c.nodes {
+			node.host.Transport.Handle(protocol.MethodRead, func(request transport.Request) {
+				requestCount.Add(1)
+				codec.EncodeTemporarily(&protocol.Response{Status: protocol.InternalError}, request.Reply)
+			})
+		}
+		c.nodes[4].host.RemoveReplica(groupA)
+		for _, staleness := range []time.Duration{0, time.Second} {
+			reader := c.begin(4)
+			reader.options.MaxStaleness = staleness
+			_, err := reader.tryGet(newKey(partitionA, "a"), kv.ReadOptions{})
+			c.expectCode(err, "XX000")
+			expectEqual(c, "the number of requests", requestCount.Swap(0), 1)
+			reader.Rollback()
+		}
 	})
 }

@@ -204,7 +204,7 @@ func (t *transaction) moveOrKeepSnapshot(ctx context.Context, target hlc.Timesta
 
 // discardReads forgets the reads from index on.
 func (t *transaction) discardReads(index int) {
-	invariant.Assert(index >= t.statement.firstRead, "the reads of earlier statements are never discarded")
+	invariant.AssertLocal(index >= t.statement.firstRead, "the reads of earlier statements are never discarded")
 	for _, discarded := range t.reads.spans[index:] {
 		t.byteCount -= getReadSize(discarded)
 	}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 
 	"regionsql/internal/base/invariant"
@@ -71,11 +72,11 @@ type observedTimestamp struct {
 
 func (s *snapshot) setState(next snapshotState) {
 	if next != s.state && !slices.Contains(snapshotTransitions[s.state], next) {
-		invariant.Failf("snapshot state %d has no transition to %d", s.state, next)
+		invariant.AssertLocal(false, fmt.Sprintf("snapshot state %d has no transition to %d", s.state, next))
 	}
 	s.state = next
-	invariant.Assert(s.timestamp != 0, "a snapshot has a timestamp in every state but snapshotUnset")
-	invariant.Assert(s.isStale() == (s.uncertaintyLimit == 0), "exactly the fresh snapshots have an uncertaintyLimit")
+	invariant.AssertLocal(s.timestamp != 0, "a snapshot has a timestamp in every state but snapshotUnset")
+	invariant.AssertLocal(s.isStale() == (s.uncertaintyLimit == 0), "exactly the fresh snapshots have an uncertaintyLimit")
 }
 
 // markFresh ends the staleness of a snapshot whose timestamp has reached the clock.

@@ -89,7 +89,7 @@ func (n *insertion) checkDraw(b *batch, ordinal int, value types.Value, origins 
 		if key.index.KeyColumns[0].Ordinal != ordinal || value.IsNull() {
 			continue
 		}
-		invariant.Assert(s.LastDraw.Value == value.Int(), "a serial key is the latest draw")
+		invariant.AssertLocal(s.LastDraw.Value == value.Int(), "a serial key is the latest draw")
 		status, err := b.checkLastDraw(key.index)
 		if err != nil {
 			return err

@@ -8,13 +8,13 @@ package executor
 import (
 	"cmp"
 	"log/slog"
-	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/dml"
@@ -176,13 +176,9 @@ func (x *Executor) UsesTemporaryNamespace() bool {
 // cannot continue after that error.
 func (x *Executor) ConvertPanic(value any, fingerprint string) error {
 	x.Txn.DropSavepoints()
-	if err := pgerror.GetRaised(value); err != nil {
-		return err
+	err := invariant.ConvertPanic(x.node.Logger, "statement", value, "statement", fingerprint)
+	if pgerror.GetRaised(value) == nil && x.Txn.IsCommitting() {
+		return pgerror.New(pgerrcode.StatementCompletionUnknown, "internal error: %v", value)
 	}
-	x.node.Logger.Error("statement panicked", "panic", value, "statement", fingerprint, "stack", string(debug.Stack()))
-	code := pgerrcode.InternalError
-	if x.Txn.IsCommitting() {
-		code = pgerrcode.StatementCompletionUnknown
-	}
-	return pgerror.New(code, "internal error: %v", value)
+	return err
 }

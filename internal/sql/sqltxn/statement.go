@@ -76,7 +76,7 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 
 // ContinueStatement starts a statement of the kv.Txn that keeps the schema: the next part of one that began with options.
 func (t *Transaction) ContinueStatement(options kv.StatementOptions) {
-	invariant.Assert(t.execution.Depth == 0, "only the outermost statement can be restarted")
+	invariant.AssertLocal(t.execution.Depth == 0, "only the outermost statement can be restarted")
 	t.collectStats()
 	t.countedStats, t.execution.Frame = kv.Stats{}, exec.Frame{}
 	t.execution.Txn.BeginStatement(options)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
@@ -150,6 +151,7 @@ func (c *Collector) Refresh(ctx context.Context, catalog *schema.Catalog, relati
 
 // sampleTable reads the homes that have an available replica in this region. It returns nil if that fails.
 func (c *Collector) sampleTable(catalog *schema.Catalog, relation *schema.Table, scan ScanFunc) (sampled *Table) {
+	defer invariant.RecoverPanic(c.logger, "the sampling of a table", new(error))
 	layout := table.NewLayout(relation, catalog.GetRegions(c.store.InitialRegions()))
 	homes := slices.DeleteFunc(slices.Clone(layout.Homes), func(home clusterid.RegionID) bool {
 		return layout.IsRemote(home, c.store.LocalRegion()) ||

@@ -181,6 +181,9 @@ func (c *memoryCluster) Restart(id int) error {
 	return err
 }
 
+// CheckNoPanic has nothing to find, because a panic at a boundary ends a test's process.
+func (*memoryCluster) CheckNoPanic(int) error { return nil }
+
 func (c *memoryCluster) CheckRunning(id int) error {
 	running := c.servers.GetServer(clusterid.NodeID(id))
 	if running == nil {

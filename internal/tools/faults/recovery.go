@@ -63,7 +63,7 @@ func (r *runner) waitUntil(description string, check func() error) {
 
 func (r *runner) checkNodesRunning() (err error) {
 	for _, node := range r.Target.Nodes {
-		err = errors.Join(err, r.Cluster.CheckRunning(node.ID))
+		err = errors.Join(err, r.Cluster.CheckRunning(node.ID), r.Cluster.CheckNoPanic(node.ID))
 	}
 	return err
 }

@@ -34,6 +34,8 @@ type Cluster interface {
 	Restart(id int) error
 	// CheckRunning returns the reason for which a node has stopped, if it has.
 	CheckRunning(id int) error
+	// CheckNoPanic returns an error if a node has recovered from a panic.
+	CheckNoPanic(id int) error
 	Pause(id int) error
 	Resume(id int) error
 	Block(isBlocked func(from, to int) bool) error

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/invariant"
 )
 
 const (
@@ -96,6 +99,17 @@ func (c *Cluster) CheckRunning(id int) error {
 		return c.describeExit(node)
 	}
 	return nil
+}
+
+// CheckNoPanic returns an error that quotes the log of a node if that has recovered from a panic.
+func (c *Cluster) CheckNoPanic(id int) error {
+	log, err := os.ReadFile(c.GetLogPath(id))
+	for line := range bytes.Lines(log) {
+		if bytes.Contains(line, []byte(invariant.LogSuffix+`"`)) {
+			return fmt.Errorf("node %d has logged: %s", id, line)
+		}
+	}
+	return err
 }
 
 // Pause suspends a node with SIGSTOP.

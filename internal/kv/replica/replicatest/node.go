@@ -1,6 +1,7 @@
 package replicatest
 
 import (
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +46,7 @@ func NewNode(t testing.TB, group *topology.Group) *Node {
 	node := &Node{Store: engine.Group(group.ID)}
 	node.Config = replica.Config{
 		Group:         group,
+		Logger:        slog.Default(),
 		Versions:      mvcc.NewTable(node.Store, mutex),
 		RunUnlocked:   func(work func()) { work() },
 		MaxOffset:     MaxOffset,
