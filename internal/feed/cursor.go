@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	// The cursors of a stream share readAheadBytes. Each may exceed its share by one page of that size.
-	readAheadBytes = 32 << 20
-	minPageBytes   = 256 << 10
-	maxPageBytes   = 4 << 20
 	// readTimeout is for a replica that is reachable but does not answer.
 	readTimeout   = host.MaxChangeWait + 10*time.Second
 	retryInterval = 20 * time.Millisecond
@@ -42,8 +38,6 @@ type cursor struct {
 	err       error
 }
 
-func getSize(change *Change) int { return len(change.Key) + len(change.Old) + len(change.New) }
-
 func (c *cursor) getFetched() (changelog.Position, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -58,9 +52,7 @@ func (c *cursor) takeChanges(end changelog.Position) []Change {
 	if c.changes = c.changes[count:]; len(c.changes) == 0 {
 		c.changes = nil
 	}
-	for i := range taken {
-		c.byteCount -= getSize(&taken[i])
-	}
+	c.byteCount -= sumSizes(taken)
 	notify(c.drained)
 	return taken
 }
@@ -78,7 +70,7 @@ func (c *cursor) run(ctx context.Context) {
 	isTrimmed := map[clusterid.NodeID]bool{}
 	for attempt := 0; ctx.Err() == nil; {
 		view := h.GetTopology()
-		request.MaxBytes = min(max(readAheadBytes/len(view.Groups), minPageBytes), maxPageBytes)
+		request.MaxBytes = c.stream.memory.getPageBytes(len(view.Groups))
 		if c.isFull(request.MaxBytes) {
 			select {
 			case <-ctx.Done():
@@ -95,6 +87,10 @@ func (c *cursor) run(ctx context.Context) {
 		node := nodes[attempt%len(nodes)]
 		response, changes, err := c.readPage(ctx, node, &request)
 		if err == nil && response.Next.Compare(request.After) > 0 {
+			if err := c.stream.memory.checkPage(sumSizes(changes)); err != nil {
+				c.addChanges(nil, request.After, err)
+				return
+			}
 			request.After = response.Next
 			clear(isTrimmed)
 			c.addChanges(changes, response.Next, nil)
@@ -129,9 +125,9 @@ func (c *cursor) readPage(
 func (c *cursor) addChanges(changes []Change, next changelog.Position, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for i := range changes {
-		c.byteCount += getSize(&changes[i])
-	}
+	byteCount := sumSizes(changes)
+	c.byteCount += byteCount
+	c.stream.memory.addBytes(byteCount)
 	if c.changes != nil {
 		changes = append(c.changes, changes...)
 	}

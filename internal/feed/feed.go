@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/clusterversion"
@@ -60,12 +61,13 @@ type Config struct {
 // Service is one node's access to the feeds. It is safe for concurrent use.
 type Service struct {
 	Config
-	usages atomic.Pointer[[]Usage]
+	usages       atomic.Pointer[[]Usage]
+	streamBudget *memory.Budget
 }
 
 // NewService returns a service that enforces no quota before Run.
 func NewService(config Config) *Service {
-	s := &Service{Config: config}
+	s := &Service{Config: config, streamBudget: memory.NewBudget(config.Host.MemoryLimitBytes, streamBudgetPercent, 0)}
 	s.usages.Store(new([]Usage))
 	s.registerUsageHandler()
 	return s

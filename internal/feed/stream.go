@@ -61,18 +61,24 @@ type Stream struct {
 	// advanced has a token once a cursor has changed.
 	advanced   chan struct{}
 	goroutines sync.WaitGroup
+	memory     streamMemory
+	// batchBytes is the size of the last batch, which the caller may keep until the next call.
+	batchBytes int
 }
 
 // Open returns a stream, which the caller must close.
 func (s *Service) Open(options Options) *Stream {
-	return &Stream{
+	stream := &Stream{
 		host: s.Host, position: changelog.Position{Timestamp: options.After},
 		cursors: map[clusterid.GroupID]*cursor{}, advanced: make(chan struct{}, 1),
 		filter: changelog.Filter{
 			Homes: changelog.NewHomeSet(options.Homes), Shard: options.Shard,
 			Indexes: options.Indexes, SharedIndex: options.SharedIndex,
 		},
+		memory: streamMemory{budget: s.streamBudget},
 	}
+	stream.memory.addBytes(consumerBytes)
+	return stream
 }
 
 // Close stops the reads that run ahead of Next.
@@ -81,11 +87,14 @@ func (s *Stream) Close() {
 		c.cancel()
 	}
 	s.goroutines.Wait()
+	s.memory.release()
 }
 
 // Next waits until the stream advances, which it does without changes too. An unavailable group only delays it. It
-// returns a *GapError, or the cause of ctx, after which it may be called again.
+// returns a *GapError, 53200, or the cause of ctx, after which it may be called again.
 func (s *Stream) Next(ctx context.Context) (Batch, error) {
+	s.memory.addBytes(-s.batchBytes)
+	s.batchBytes = 0
 	ticker := time.NewTicker(limitPollInterval)
 	defer ticker.Stop()
 	for {
@@ -173,7 +182,7 @@ func (s *Stream) takeBatch(end changelog.Position) Batch {
 	var lists [][]Change
 	for _, c := range s.cursors {
 		if taken := c.takeChanges(end); len(taken) > 0 {
-			lists = append(lists, taken)
+			lists, s.batchBytes = append(lists, taken), s.batchBytes+sumSizes(taken)
 		}
 	}
 	s.position = end

@@ -49,8 +49,9 @@ type Config struct {
 	Placement       placement.Policy
 	// ClusterVersions defaults to clusterversion.Supported.
 	ClusterVersions clusterversion.Range
-	// StandbyMemoryBytes is that of host.Config.
+	// StandbyMemoryBytes and MemoryLimitBytes are those of host.Config.
 	StandbyMemoryBytes int
+	MemoryLimitBytes   int64
 	// TransactionMemoryBytes is txn.Config.MemoryBudgetBytes.
 	TransactionMemoryBytes int
 	// LogMarker comes from OpenLogMarker. Without one, every start counts as a reboot.

@@ -188,7 +188,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		EvaluatePredicate: table.EvaluatePredicate,
 		GetTopology:       self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
 		HasSpaceForRewrites: func() bool { return n.hasDiskSpace(false) },
-		HasSpaceForStandbys: n.hasSpaceForReadReplicas, StandbyMemoryBytes: n.StandbyMemoryBytes,
+		HasSpaceForStandbys: n.hasSpaceForReadReplicas, StandbyMemoryBytes: n.StandbyMemoryBytes, MemoryLimitBytes: n.MemoryLimitBytes,
 	})
 	n.addCloser(l.host.Close)
 	l.replication, err = replication.Open(replication.Config{

@@ -49,6 +49,7 @@ type Session struct {
 
 	replication replicationState
 	temporary   temporaryState
+	exports     snapshotExports
 
 	// reportedSettings are what the client was last told.
 	reportedSettings  *settings.Values

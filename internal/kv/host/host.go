@@ -17,6 +17,7 @@ import (
 
 	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -56,6 +57,8 @@ type Config struct {
 	HasSpaceForStandbys func() bool
 	// StandbyMemoryBytes, unless zero, replaces defaultStandbyMemoryBytes.
 	StandbyMemoryBytes int
+	// MemoryLimitBytes, unless zero, replaces GOMEMLIMIT in the node's budgets.
+	MemoryLimitBytes int64
 }
 
 // Registry describes the transactions whose gateway is this node.
@@ -96,6 +99,8 @@ type Host struct {
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 
+	versionBudget, lockBudget *memory.Budget
+
 	deadlocks [scopeCount]deadlockScope
 	// secondaryIndexes is the argument of SetSecondaryIndexes.
 	secondaryIndexes atomic.Pointer[changelog.IndexSet]
@@ -115,6 +120,8 @@ func NewHost(config Config) *Host {
 			config.OnStorageError(err)
 		}
 	}
+	h.versionBudget = memory.NewBudget(config.MemoryLimitBytes, versionBudgetPercent, minGroupVersionBytes)
+	h.lockBudget = memory.NewBudget(config.MemoryLimitBytes, lockBudgetPercent, minOwnerLockBytes)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.globalDecided.scheduler = h.Transport.GetScheduler()
 	h.exports.Store(new(frontier.State))

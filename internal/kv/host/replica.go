@@ -81,6 +81,7 @@ type Replica struct {
 	state    *replica.State
 	regional *regional.Machine
 	global   *global.Machine
+	accounts replicaAccounts
 }
 
 func (h *Host) newReplica(group *topology.Group) *Replica {
@@ -93,6 +94,8 @@ func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStor
 	r.closed.scheduler = h.Transport.GetScheduler()
 	config := replica.Config{
 		Group:         group,
+		VersionBudget: h.versionBudget,
+		LockBudget:    h.lockBudget,
 		Logger:        h.Logger,
 		Versions:      mvcc.NewTable(r.store, &r.mutex),
 		MaxOffset:     h.Clock.MaxOffset(),
@@ -149,6 +152,7 @@ func (r *Replica) finishStep() {
 	if leader := r.state.Leader; leader != nil && leader.Locks.HasResumable() {
 		r.state.ResumeLockWaiters(r.readTimeLocked)
 	}
+	r.updateAccountsLocked()
 	var buffer [16]replica.Reply
 	replies, effects := r.state.TakeEffects(buffer[:0])
 	r.mutex.Unlock()

@@ -2,6 +2,7 @@ package host
 
 import (
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -104,6 +105,8 @@ func (r *Replica) refuse(responder protocol.Responder, status protocol.Status) {
 func (r *Replica) respond(responder protocol.Responder, response *protocol.Response) {
 	if response.Status.IsTransient() {
 		response.Leader = r.getLeaderHint()
+	} else if response.Status == protocol.OutOfMemory && !r.host.GetTopology().IsVersionActive(clusterversion.Version6) {
+		response.Status = protocol.Overloaded
 	}
 	responder.Respond(response)
 }

@@ -16,7 +16,8 @@ import (
 // of moves, are ordinary versions. A rewrite applies only flushed commits, and a checkpoint follows the flush of its
 // newest command. F normally is seconds ahead of the flush timestamp, so the limit matters only while F is stalled.
 
-// defaultStandbyMemoryBytes bounds the versions that all standbys of a node keep because frontiers are stalled.
+// defaultStandbyMemoryBytes bounds the versions that all standbys of a node keep because frontiers are stalled. They also
+// leave three quarters of the node's budget to other replicas.
 const defaultStandbyMemoryBytes = 128 << 20
 
 // standbyState is kept by every replica, since any can become a standby.
@@ -80,7 +81,7 @@ func (h *Host) pauseStandbys(through hlc.Timestamp) {
 			r.mutex.RUnlock()
 		}
 	}
-	lacksMemory := heldByteCount > cmp.Or(h.StandbyMemoryBytes, defaultStandbyMemoryBytes)
+	lacksMemory := heldByteCount > cmp.Or(h.StandbyMemoryBytes, min(defaultStandbyMemoryBytes, h.versionBudget.GetTotalBytes()/4))
 	lacksSpace := len(isHeld) > 0 && h.HasSpaceForStandbys != nil && !h.HasSpaceForStandbys()
 	for _, r := range h.getReplicas() {
 		isHeld, isStandby := isHeld[r]

@@ -62,7 +62,9 @@ func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode) *Confl
 				return conflict
 			}
 		}
+		previousCount := len(within.keys.hashes)
 		within.keys.addPrefix(parts[i].Start)
+		t.addBytes(owner, keyHashBytes*(len(within.keys.hashes)-previousCount))
 	}
 	return nil
 }

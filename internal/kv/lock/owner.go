@@ -22,10 +22,11 @@ type Owner struct {
 	// LastRequestAt is the time of the latest GetOrCreateOwner.
 	LastRequestAt hlc.Timestamp
 
-	holds   []*grantedLock
-	spans   []*spanLock
-	waiters []*Waiter
-	keySets map[Mode]*keySet
+	holds     []*grantedLock
+	spans     []*spanLock
+	waiters   []*Waiter
+	keySets   map[Mode]*keySet
+	byteCount int
 	// firstActiveRequest follows every request that has been withdrawn.
 	firstActiveRequest protocol.RequestNumber
 	// firstUnpromotedRequest follows the latest request that was promoted, and promotedAfter is the last grant before that.
@@ -98,12 +99,14 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 		t.spans.remove(span)
 		t.markDirty(&t.spanQueue)
 	}
+	t.addBytes(owner, -owner.byteCount)
 	t.freeOwners.put(owner)
 }
 
 // releaseHold leaves released in the holds of its owner.
 func (t *Table) releaseHold(released *grantedLock) {
 	row := released.row
+	t.addBytes(released.owner, -holdBytes-len(row.key))
 	last := row.holds[len(row.holds)-1]
 	row.holds[released.index], last.index = last, released.index
 	row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))

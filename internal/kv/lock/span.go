@@ -43,6 +43,7 @@ func (t *Table) grantSpan(owner *Owner, span kvkey.Span, mode Mode, within *scop
 		t.lastGrant++
 		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode, scope: *within, grantNumber: t.lastGrant}
 		owner.spans = append(owner.spans, granted)
+		t.addBytes(owner, spanLockBytes+len(span.Start)+len(span.End))
 	} else {
 		t.spans.remove(granted)
 		granted.extend(span)

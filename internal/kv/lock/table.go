@@ -149,6 +149,7 @@ type Table struct {
 	resuming  []*Waiter
 	victims   protocol.TxnList
 	lastGrant grantNumber
+	byteCount int
 
 	freeOwners       freeList[Owner]
 	freeRows         freeList[rowLock]
@@ -360,6 +361,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *grantedLock
 		own.requestNumber, own.grantNumber = owner.LockOptions.RequestNumber, t.lastGrant
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
+		t.addBytes(owner, holdBytes+len(key))
 	}
 	own.mode = own.mode.union(mode)
 	row.countMode(own.mode, 1)

@@ -62,6 +62,9 @@ const (
 	// InternalError means that a read has panicked, as it would on every replica. It needs no cluster version, because
 	// a gateway reports XX000 for a status that it does not know.
 	InternalError
+	// OutOfMemory means that the transaction's locks have reached their share of the leader's memory. Before
+	// clusterversion.Version6 the host sends Overloaded instead.
+	OutOfMemory
 )
 
 // MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds

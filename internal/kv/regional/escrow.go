@@ -71,6 +71,10 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		o.Cancel(protocol.NotReady)
 		return
 	}
+	if !m.HasMemoryForLocks(owner) {
+		o.Cancel(protocol.OutOfMemory)
+		return
+	}
 	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	if request.ReadsAtCommit && !m.canReadAtCommit(owner, request.Write.Key, now.Timestamp.Add(minStableDuration)) {
 		o.Cancel(protocol.Inapplicable)

@@ -52,7 +52,7 @@ func (s *State) AppendPreloadTag(tag []byte) {
 
 // HasBackgroundMemory reports whether a bulk transaction or a move may add versions. They leave half of
 // the memory to other transactions.
-func (s *State) HasBackgroundMemory() bool { return s.Versions.ByteCount() <= maxUnflushedBytes/2 }
+func (s *State) HasBackgroundMemory() bool { return s.Versions.ByteCount() <= s.getVersionLimit()/2 }
 
 // AcceptsRun reports whether the group has room for a run that contains key.
 func (s *State) AcceptsRun(key []byte) bool {

@@ -72,6 +72,9 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	if !owner.BeginRequest(request.LockOptions) {
 		return refuseRead(protocol.NotReady)
 	}
+	if !s.HasMemoryForLocks(owner) {
+		return refuseRead(protocol.OutOfMemory)
+	}
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	r.response.Status = r.checkConditions(owner, &probe)
 	if r.response.Status != protocol.OK {

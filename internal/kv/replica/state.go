@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/mvcc"
@@ -87,6 +88,8 @@ type Horizon interface{ Get() hlc.Timestamp }
 type Config struct {
 	Group    *topology.Group
 	Versions *mvcc.Table
+	// VersionBudget and LockBudget are the node's. The host accounts for the machine's use after each step.
+	VersionBudget, LockBudget *memory.Budget
 	// Logger receives only the panics of reads.
 	Logger *slog.Logger
 	// MaxOffset bounds the difference between any two clocks.

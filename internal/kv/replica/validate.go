@@ -10,8 +10,33 @@ import (
 	"regionsql/internal/kvrow"
 )
 
-// maxUnflushedBytes bounds the memory of one group's recent versions. Writes wait while it is exceeded.
-const maxUnflushedBytes = 512 << 20
+const (
+	// maxUnflushedBytes bounds the memory of one group's recent versions, however large the node's budget is.
+	maxUnflushedBytes = 512 << 20
+	// Writes of minLargeWriteBytes leave a quarter of the limit to smaller ones.
+	minLargeWriteBytes = 16 << 10
+)
+
+// getVersionLimit returns the size of the group's recent versions above which writes wait.
+func (s *State) getVersionLimit() int {
+	return min(maxUnflushedBytes, s.VersionBudget.GetShare(s.Versions.ByteCount()))
+}
+
+func (s *State) hasMemoryForWrites(writes []protocol.Write) bool {
+	limit, writeBytes := s.getVersionLimit(), 0
+	for i := range writes {
+		writeBytes += len(writes[i].Key) + len(writes[i].Value)
+	}
+	if writeBytes >= minLargeWriteBytes {
+		limit -= limit / 4
+	}
+	return s.Versions.ByteCount() <= limit
+}
+
+// HasMemoryForLocks reports whether owner may ask for further locks ahead of its commit.
+func (s *State) HasMemoryForLocks(owner *lock.Owner) bool {
+	return owner.CountBytes() <= s.LockBudget.GetShare(owner.CountBytes())
+}
 
 // CheckWritable verifies the lease, the ownership of all keys and the memory budget.
 func (s *State) CheckWritable(reads []protocol.Read, writes []protocol.Write, now Instant) protocol.Status {
@@ -37,7 +62,7 @@ func (s *State) CheckWritable(reads []protocol.Read, writes []protocol.Write, no
 			return protocol.Throttled
 		}
 	}
-	if len(writes) > 0 && s.Versions.ByteCount() > maxUnflushedBytes {
+	if len(writes) > 0 && !s.hasMemoryForWrites(writes) {
 		return protocol.Throttled
 	}
 	return protocol.OK

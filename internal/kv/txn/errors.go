@@ -75,6 +75,10 @@ func (t *transaction) convertStatus(
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
 	case protocol.Aborted:
 		return t.fail(kv.ErrReceiptRefused)
+	case protocol.OutOfMemory:
+		err := pgerror.New(pgerrcode.OutOfMemory, "the leader of group %d has no memory for further locks of this transaction", group)
+		err.Hint = "Lock fewer rows in one transaction, or raise GOMEMLIMIT."
+		return err
 	case protocol.Overloaded:
 		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
 			t.gateway.router.DescribeHome(home))

@@ -80,7 +80,8 @@ func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
 		case err != nil:
 			return pgerror.GetCode(err) == pgerrcode.LockNotAvailable
 		}
-		return c.Response.Status == protocol.Deadlock || c.Response.Status == protocol.Conflict
+		return c.Response.Status == protocol.Deadlock || c.Response.Status == protocol.Conflict ||
+			c.Response.Status == protocol.OutOfMemory
 	})
 }
 

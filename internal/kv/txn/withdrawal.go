@@ -72,5 +72,5 @@ func isDeadlock(status protocol.Status) bool { return status == protocol.Deadloc
 
 // isRecoverableLockFailure reports whether a transaction can continue from a savepoint after status.
 func isRecoverableLockFailure(status protocol.Status) bool {
-	return status == protocol.Blocked || status == protocol.Overloaded
+	return status == protocol.Blocked || status == protocol.Overloaded || status == protocol.OutOfMemory
 }

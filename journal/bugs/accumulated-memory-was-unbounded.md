@@ -1,0 +1,19 @@
+# Locks, recent writes, streams and exported snapshots exceeded the memory limit
+
+**Found by** models that tested 0.4.0.
+
+| Load | `GOMEMLIMIT` | Resident before | After |
+| --- | --- | --- | --- |
+| `SELECT ... FOR UPDATE` of 6 million rows | 512 MiB | Over 2,000 MiB on the leader, then on the next | 456 MiB, and `53200` |
+| 16 clients that update rows of 200 KB | 256 MiB | 768 MiB | 348 MiB |
+| 150 stalled consumers of slots | 512 MiB | 3,000 MiB | 563 MiB |
+| `pg_export_snapshot()` for 20 million rows | 512 MiB | Over 2,048 MiB | 154 MiB, and `54000` |
+
+**Cause.** Only a statement's own gateway checked the heap. The bounds of recent versions and of read-ahead were constants for each group and stream, and locks and exports had none.
+
+**Fix.** [Budgets](../design/memory-budgets.md) for the first three. Exports of one timestamp share a pin, and are limited like savepoints.
+
+**Cost.** A group takes about 18% of `GOMEMLIMIT` in large writes each 4 s, and 12% in bulk writes: the second load fell from about 45 to 15 MB/s. From a limit of 2.1 GiB
+one group has its former bound. A transaction locks at most about 600 rows in a group for each MiB of the limit.
+
+**Tests.** `TestLargestLockOwnerIsRefusedFirst`, `TestUnflushedVersionsStayWithinTheirBudget`, `TestStreamsShareTheirReadAhead`, `TestExportedSnapshotsAreLimited`.
