@@ -68,14 +68,13 @@ func (r *Registry) changeState(ctx context.Context, id int64, state jobspb.State
 			return err
 		}
 		switch {
-		case record.State == state:
+		case record.State == state && state == jobspb.State_ROLLING_BACK:
 			return nil
 		case hasEnded(record) || record.State == jobspb.State_ROLLING_BACK:
 			return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `job %d is in state "%s"`, id,
 				formatState(record.State))
 		case state != jobspb.State_ROLLING_BACK:
-			record.State = state
-			return putNextEpoch(txn, record)
+			return r.pauseOrResume(ctx, txn, record, state, authorize)
 		case record.IsIrreversible:
 			return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 				"job %d cannot be cancelled, because its %s cannot be undone", id, record.Kind)

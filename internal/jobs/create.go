@@ -82,7 +82,7 @@ func (r *Registry) CreateUnlessActive(ctx context.Context, txn kv.Txn, definitio
 	return true, r.Create(txn, definition)
 }
 
-// EnsureJobs commits CreateUnlessActive for each result of listDefinitions, and starts the new jobs.
+// EnsureJobs commits CreateUnlessActive for each result of listDefinitions, which have one kind, and starts the new jobs.
 func (r *Registry) EnsureJobs(ctx context.Context, listDefinitions func(kv.Txn) ([]Definition, error)) error {
 	hasCreated := false
 	err := r.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
@@ -91,6 +91,9 @@ func (r *Registry) EnsureJobs(ctx context.Context, listDefinitions func(kv.Txn) 
 			var isCreated bool
 			isCreated, err = r.CreateUnlessActive(ctx, txn, definitions[i])
 			hasCreated = hasCreated || isCreated
+		}
+		if err == nil && hasCreated && len(definitions) > 0 {
+			err = r.extendPauses(ctx, txn, definitions[0].Kind)
 		}
 		return err
 	})

@@ -41,27 +41,27 @@ type retrySchedule struct {
 // recordFailure sets s.delay, and reports whether err is transient for a job of kind.
 func (s *retrySchedule) recordFailure(kind *Kind, err error) (isTransient bool) {
 	s.delay = min(max(2*s.delay, minRetryDelay), maxRetryDelay)
-	code := pgerror.GetCode(err)
-	if code == pgerrcode.SerializationFailure {
+	code, origin := pgerror.GetCode(err), pgerror.GetOrigin(err)
+	if origin == pgerror.FromConflict && code == pgerrcode.SerializationFailure {
 		s.conflictCount++
 	}
 	if errors.As(err, new(finalError)) {
 		return false
-	} else if pgerrcode.IsInsufficientResources(code) {
+	} else if origin == pgerror.FromResources {
 		if s.shortageStart.IsZero() {
 			s.shortageStart = time.Now()
 		}
 		return time.Since(s.shortageStart) < resourceTimeout
 	}
 	s.shortageStart = time.Time{}
-	if code == pgerror.RegionUnavailable {
+	if origin == pgerror.FromInterruption && code == pgerror.RegionUnavailable {
 		if time.Since(s.outageEnd) > outageTimeout {
 			s.outageStart = time.Now()
 		}
 		s.outageEnd = time.Now()
 		return !kind.FailsAfterOutage || time.Since(s.outageStart) < outageTimeout
 	}
-	return pgerrcode.IsTransactionRollback(code) || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsConnectionException(code)
+	return origin == pgerror.FromConflict || origin == pgerror.FromInterruption
 }
 
 // MarkFinal returns err as an error that is not retried, whatever its SQLSTATE.
@@ -94,8 +94,8 @@ func encodeError(err error) *jobspb.Error {
 	// Protobuf refuses other strings, and a message can quote the bytes of a value.
 	sanitize := func(text string) string { return strings.ToValidUTF8(text, "?") }
 	return &jobspb.Error{
-		Code: e.Code, Message: sanitize(e.Message), Detail: sanitize(e.Detail), Hint: e.Hint, Where: sanitize(e.Where),
-		Schema: e.Schema, Table: e.Table, Column: e.Column, Constraint: e.Constraint,
+		Code: e.Code, Message: sanitize(e.Message), Detail: sanitize(e.Detail), Hint: sanitize(e.Hint), Where: sanitize(e.Where),
+		Schema: sanitize(e.Schema), Table: sanitize(e.Table), Column: sanitize(e.Column), Constraint: sanitize(e.Constraint), IsRaised: e.IsRaised,
 	}
 }
 
@@ -105,9 +105,11 @@ func decodeError(e *jobspb.Error) error {
 	}
 	return &pgerror.Error{
 		Code: e.Code, Message: e.Message, Detail: e.Detail, Hint: e.Hint, Where: e.Where,
-		Schema: e.Schema, Table: e.Table, Column: e.Column, Constraint: e.Constraint,
+		Schema: e.Schema, Table: e.Table, Column: e.Column, Constraint: e.Constraint, IsRaised: e.IsRaised,
 	}
 }
 
-// isLeaseLost also recognizes errLeaseLost in the response of a worker.
-func isLeaseLost(err error) bool { return pgerror.GetCode(err) == errLeaseLost.Code }
+// isLeaseLost also recognizes errLeaseLost in the response of a worker. Only a routine can raise its SQLSTATE too.
+func isLeaseLost(err error) bool {
+	return pgerror.GetCode(err) == errLeaseLost.Code && !pgerror.IsRaised(err)
+}

@@ -22,10 +22,10 @@ import (
 func redactError(err error) error {
 	e := encodeError(err)
 	e.Detail, e.Hint, e.Where = "", "", ""
-	switch {
-	case pgerrcode.IsIntegrityConstraintViolation(e.Code), pgerrcode.IsInsufficientResources(e.Code),
-		pgerrcode.IsOperatorIntervention(e.Code), e.Code == pgerror.RegionUnavailable, e.Code == pgerrcode.ObjectInUse:
-	default:
+	origin := pgerror.GetOrigin(err)
+	namesOnlyObjects := pgerrcode.IsIntegrityConstraintViolation(e.Code) || e.Code == pgerrcode.ObjectInUse ||
+		origin == pgerror.FromResources || origin == pgerror.FromInterruption || origin == pgerror.FromLock
+	if e.IsRaised || !namesOnlyObjects {
 		e.Message = "the message is not stored, because it can quote a row with read_replicas = 0"
 	}
 	return decodeError(e)

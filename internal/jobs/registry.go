@@ -61,6 +61,9 @@ type Kind struct {
 	// Discover, unless nil, creates the jobs that the cluster's state needs. The coordinator calls it
 	// periodically and after Registry.WakeCoordinator.
 	Discover func(context.Context) error
+	// Includes, unless nil, returns a test for the payloads of the jobs that are paused and resumed together with those of
+	// outerPayloads. Each job includes itself. EnsureJobs pauses a new job that a paused one includes.
+	Includes func(ctx context.Context, txn kv.Txn, outerPayloads [][]byte) (isIncluded func(payload []byte) bool, err error)
 	// Slots, unless nil, bounds the concurrent calls of Run.
 	Slots *semaphore.Weighted
 	// FailsAfterOutage rolls a job back once 58R01 has stopped a part of it for outageTimeout. It is for a job that

@@ -152,7 +152,7 @@ func NewEngine(config Config) *Engine {
 		Feeds: config.Feeds, Version: config.Version, Cluster: config.ClusterID,
 	}
 	e.backups.RegisterJobs()
-	expiry.RegisterJobs(config.Jobs, &e.node)
+	expiry.RegisterJobs(config.Jobs, &e.node, e.openOwnerSession)
 	e.enableTemporaryCleanup()
 	config.Store.SetForwardHandler(e.forwarding.Serve)
 	if config.Feeds != nil {

@@ -164,10 +164,12 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	if err := l.catalog.CheckPrivilege(role.OID, database, schema.Connect); err != nil {
 		return nil, err
 	}
-	s := l.engine.newSession(client)
-	s.identity = identity{
-		database: database, loginRole: role, address: address, startTime: time.Now(), maxConnections: maxConnections,
-	}
+	return l.openSession(client, identity{database: database, loginRole: role, address: address, maxConnections: maxConnections})
+}
+
+func (l *Login) openSession(client Client, authorized identity) (*Session, error) {
+	s, role, database := l.engine.newSession(client), authorized.loginRole, authorized.database
+	s.identity, s.startTime = authorized, time.Now()
 	s.login.isUnverified = l.isStale
 	s.executor.SetDatabase(database.OID)
 	s.txn.Schema.SetCatalog(l.catalog)

@@ -1,9 +1,7 @@
 package sql
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"io"
 	"slices"
 	"time"
@@ -13,9 +11,8 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/subscription"
 	"regionsql/internal/sql/types"
 )
@@ -105,11 +102,7 @@ func listSubscribedTableRows(s *Session, described *schema.Subscription, status 
 }
 
 // applySession implements subscription.Session.
-type applySession struct {
-	*Session
-	output       *countingClient
-	stopWatching func() bool
-}
+type applySession struct{ *backgroundSession }
 
 func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string) (subscription.Session, error) {
 	login, err := e.StartLogin(ctx, parameters)
@@ -122,31 +115,7 @@ func (e *Engine) openApplySession(ctx context.Context, parameters map[string]str
 		return nil, err
 	}
 	s.execution.SkipsForeignKeys = true
-	terminate := func() { s.Terminate(pgerror.New(pgerrcode.AdminShutdown, "the subscription's worker is stopping")) }
-	return &applySession{s, output, context.AfterFunc(ctx, terminate)}, nil
-}
-
-func (a *applySession) Close() {
-	a.stopWatching()
-	a.Session.Close()
-}
-
-// runRequest surrounds run with the calls of a client's connection.
-func (a *applySession) runRequest(run func() error) (rowCount int64, err error) {
-	if err = a.GetTermination(); err == nil {
-		func() {
-			defer a.RecoverPanic(&err)
-			err = run()
-		}()
-	}
-	if err != nil {
-		err = a.Fail(err)
-	}
-	a.FinishRequest()
-	if tags := a.output.tags; len(tags) > 0 {
-		rowCount = int64(binary.BigEndian.Uint64(tags[len(tags)-8:]))
-	}
-	return rowCount, cmp.Or(err, a.output.Flush())
+	return &applySession{newBackgroundSession(ctx, s, output)}, nil
 }
 
 func (a *applySession) Run(statement string, parameters ...[]byte) (int64, error) {
@@ -169,57 +138,8 @@ func (a *applySession) Copy(statement string, input io.Reader) error {
 }
 
 func (a *applySession) RunInTransaction(oid schema.OID, body func(kv.Txn, *schema.Catalog) error) error {
-	run := func(s *Session, _ *step) (completion, error) {
-		if err := s.beginStatement(sqltxn.StatementStart{MayWrite: true}); err != nil {
-			return completion{}, err
-		}
-		s.txn.Schema.RecordUse(oid)
-		return newCompletion("UPDATE"), body(s.execution.Txn, s.getCatalog())
-	}
-	_, err := a.runRequest(func() error {
-		return a.runStep(&step{prepared: &prepared{text: "-- progress", statement: &statement{utility: &utility{run: run}}}, isLast: true})
+	return a.RunStatement("-- progress", func(x *executor.Executor) error {
+		x.Txn.Schema.RecordUse(oid)
+		return body(x.Context.Txn, x.Txn.Schema.Catalog)
 	})
-	return err
 }
-
-// countingClient is a Client whose output has only the row count of each command tag, in 8 bytes.
-type countingClient struct {
-	tags         []byte
-	flushedBytes int64
-	copyInput    io.Reader
-}
-
-func (c *countingClient) WriteCommandTag(_ string, rowCount int64) {
-	c.tags = binary.BigEndian.AppendUint64(c.tags, uint64(rowCount))
-}
-
-func (c *countingClient) GetOffsets() (flushed, written int64) {
-	return c.flushedBytes, c.flushedBytes + int64(len(c.tags))
-}
-
-func (c *countingClient) Retract(offset int64) (messages []byte) {
-	c.tags, messages = c.tags[:offset-c.flushedBytes], c.tags[offset-c.flushedBytes:]
-	return messages
-}
-
-func (c *countingClient) Flush() error {
-	c.flushedBytes, c.tags = c.flushedBytes+int64(len(c.tags)), c.tags[:0]
-	return nil
-}
-
-func (c *countingClient) Restore(messages []byte)                  { c.tags = append(c.tags, messages...) }
-func (c *countingClient) StartCopyIn(bool, int) (io.Reader, error) { return c.copyInput, c.Flush() }
-
-func (*countingClient) WriteRowDescription([]exec.Column, Formats)                 {}
-func (*countingClient) WriteRow(*types.Env, []exec.Column, Formats, []types.Value) {}
-func (*countingClient) WriteEmptyQuery()                                           {}
-func (*countingClient) WritePortalSuspended()                                      {}
-func (*countingClient) WriteNotice(string, *pgerror.Error)                         {}
-func (*countingClient) WriteParameterStatus(string, string)                        {}
-func (*countingClient) IsSyncNext() (bool, error)                                  { return true, nil }
-func (*countingClient) PeekStatements(func(string, string) bool)                   {}
-func (*countingClient) StartCopyOut(bool, int)                                     {}
-func (*countingClient) WriteCopyData([]byte)                                       {}
-func (*countingClient) FinishCopyOut()                                             {}
-func (*countingClient) StartCopyBoth() (func() ([]byte, error), error)             { return nil, io.EOF }
-func (*countingClient) Interrupt()                                                 {}

@@ -454,3 +454,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |
 | [The status page called tables safe that a recovery would lose](status-misreports-region-loss.md) | The list follows the copies that answer, and not the settings |
 | [Locks, recent writes, streams and exported snapshots exceeded the memory limit](accumulated-memory-was-unbounded.md) | Each has a budget or a limit, and the largest consumer reaches its share first |
+| [Partitions kept outdated copies of `ttl` and `durability`](partition-copies-parent-parameters.md) | Rows expired under a removed `ttl`; the catalog now looks both up in the ancestors |
+| [Row expiry ran by other rules than a statement](expiry-runs-by-other-rules.md) | It has a session of the owner; errors are classified by origin; a pause covers the whole table |

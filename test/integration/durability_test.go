@@ -101,3 +101,30 @@ func TestRegionDurabilityNeedsThreeRegionsAndAValidValue(t *testing.T) {
 		}
 	})
 }
+
+// With two regions, a region-durable write gets 55000.
+func TestPartitionIsAsDurableAsItsAncestors(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west"}, NodesPerRegion: 1})
+		operator, writer := cluster.Connect(1), cluster.Connect(1)
+		expectCode := func(statement, expected string) {
+			t.Helper()
+			if _, err := writer.Exec(t.Context(), statement); servertest.GetSQLState(err) != expected {
+				t.Errorf("%s: got %v, expected SQLSTATE %q", statement, err, expected)
+			}
+		}
+		servertest.Execute(t, operator, `CREATE TABLE payments (id int) PARTITION BY LIST (id);
+			CREATE TABLE nested PARTITION OF payments FOR VALUES IN (1) PARTITION BY LIST (id) WITH (read_replicas = 2);
+			CREATE TABLE leaf PARTITION OF nested FOR VALUES IN (1) WITH (durability = 'zone'); CREATE TABLE attached (id int)`)
+		expectCode("BEGIN; INSERT INTO leaf VALUES (1)", "")
+		servertest.Execute(t, operator, "ALTER TABLE payments SET (durability = 'region')")
+		expectCode("COMMIT", "40001")
+		servertest.Execute(t, operator, "ALTER TABLE payments ATTACH PARTITION attached FOR VALUES IN (2)")
+		expectCode("INSERT INTO leaf VALUES (1)", "55000")
+		expectCode("INSERT INTO attached VALUES (2)", "55000")
+		servertest.Execute(t, operator, "ALTER TABLE payments DETACH PARTITION attached; ALTER TABLE payments RESET (durability)")
+		expectCode("INSERT INTO leaf VALUES (1)", "")
+		expectCode("INSERT INTO attached VALUES (2)", "55000")
+	})
+}

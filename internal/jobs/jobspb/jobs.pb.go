@@ -301,16 +301,18 @@ func (x *Record) GetSnapshot() int64 {
 
 // Error has the fields of a PostgreSQL ErrorResponse.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	Hint          string                 `protobuf:"bytes,4,opt,name=hint,proto3" json:"hint,omitempty"`
-	Where         string                 `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
-	Schema        string                 `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
-	Table         string                 `protobuf:"bytes,7,opt,name=table,proto3" json:"table,omitempty"`
-	Column        string                 `protobuf:"bytes,8,opt,name=column,proto3" json:"column,omitempty"`
-	Constraint    string                 `protobuf:"bytes,9,opt,name=constraint,proto3" json:"constraint,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Code       string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message    string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Detail     string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Hint       string                 `protobuf:"bytes,4,opt,name=hint,proto3" json:"hint,omitempty"`
+	Where      string                 `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
+	Schema     string                 `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
+	Table      string                 `protobuf:"bytes,7,opt,name=table,proto3" json:"table,omitempty"`
+	Column     string                 `protobuf:"bytes,8,opt,name=column,proto3" json:"column,omitempty"`
+	Constraint string                 `protobuf:"bytes,9,opt,name=constraint,proto3" json:"constraint,omitempty"`
+	// is_raised means that a routine has chosen code, which then says nothing about the job.
+	IsRaised      bool `protobuf:"varint,10,opt,name=is_raised,json=isRaised,proto3" json:"is_raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Error) GetConstraint() string {
 		return x.Constraint
 	}
 	return ""
+}
+
+func (x *Error) GetIsRaised() bool {
+	if x != nil {
+		return x.IsRaised
+	}
+	return false
 }
 
 // Span is the keys in [start, end) of one index.
@@ -878,7 +887,7 @@ const file_jobs_proto_rawDesc = "" +
 	"\x0eredacts_errors\x18\x13 \x01(\bR\rredactsErrors\x12\x1d\n" +
 	"\n" +
 	"error_node\x18\x14 \x01(\rR\terrorNode\x12\x1a\n" +
-	"\bsnapshot\x18\x15 \x01(\x03R\bsnapshot\"\xdd\x01\n" +
+	"\bsnapshot\x18\x15 \x01(\x03R\bsnapshot\"\xfa\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -890,7 +899,9 @@ const file_jobs_proto_rawDesc = "" +
 	"\x06column\x18\b \x01(\tR\x06column\x12\x1e\n" +
 	"\n" +
 	"constraint\x18\t \x01(\tR\n" +
-	"constraint\"W\n" +
+	"constraint\x12\x1b\n" +
+	"\tis_raised\x18\n" +
+	" \x01(\bR\bisRaised\"W\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

@@ -139,6 +139,15 @@ func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 	return relation
 }
 
+// nameHomeRegion gives relation, whose locality is converted, a home_region if the default in this cluster is another region.
+func (p *restorePlan) nameHomeRegion(relation *schema.Table) {
+	home := relation.Locality.Partition.Home
+	isNamed := slices.ContainsFunc(relation.Parameters, func(parameter schema.Parameter) bool { return parameter.Name == "home_region" })
+	if relation.Locality.Kind == schema.Regional && home != clusterid.PrimaryRegion && !isNamed {
+		relation.Parameters = append(relation.Parameters, schema.Parameter{Name: "home_region", Value: p.Regions[home-1]})
+	}
+}
+
 // convertPartition finds the home of a partition of the backup by its name. Dropped regions leave gaps between the
 // identifiers of either cluster.
 func (p *restorePlan) convertPartition(partition kvkey.Partition) kvkey.Partition {

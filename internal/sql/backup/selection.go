@@ -122,7 +122,7 @@ func (s *selection) detachRelation(relation *schema.Table) {
 		if relation.PartitionKey != nil {
 			pgerror.Raise(pgerror.Unsupported("restoring the partitioned partition %s without its parent", name))
 		}
-		relation.DetachFromParent()
+		s.source.DetachFromParent(relation)
 		s.warnings = append(s.warnings, fmt.Sprintf("Restored as a separate table: the partition %s.", name))
 	}
 	relation.ForeignKeys = slices.DeleteFunc(relation.ForeignKeys, func(key schema.ForeignKey) bool {
@@ -352,6 +352,7 @@ func (s *selection) putDescriptors() (relations map[schema.OID]*schema.Table) {
 func (s *selection) attachRelation(relation, original *schema.Table) {
 	stored := s.convertRelation(original)
 	relation.Locality, relation.RepairState = stored.Locality, stored.RepairState
+	s.nameHomeRegion(relation)
 	for i, index := range stored.Indexes {
 		relation.Indexes[i].Keyspace, relation.Indexes[i].StorageID, relation.Indexes[i].UpgradedHomes = index.Keyspace, index.StorageID, nil
 	}

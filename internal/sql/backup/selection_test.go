@@ -175,3 +175,15 @@ func TestTableIsNotRestoredWithAnotherDefaultOrCallee(t *testing.T) {
 		expectTrue(t, connection, "SELECT count(*) = 1 AND get_step() = 1 FROM t WHERE advance(id) = 2")
 	})
 }
+
+func TestRestoredTableKeepsItsHomeUnderAnotherPrimaryRegion(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, twoRegions).Connect(1), newLocation(t)
+		servertest.Execute(t, source, "CREATE TABLE notes WITH (read_replicas = 0) AS SELECT 1 AS id")
+		testutil.RequireNoError(t, backUpTo(t, source, location))
+		target := servertest.Start(t, servertest.Options{Regions: []string{"us-west", "us-east"}, NodesPerRegion: 1}).Connect(1)
+		testutil.RequireNoError(t, restoreFrom(t, target, location, &jobspb.Selection{Database: "defaultdb", Tables: []string{"notes"}}))
+		servertest.Execute(t, target, "ALTER TABLE notes SET (fillfactor = 90)")
+		expectTrue(t, target, "SELECT bool_and(home_region = 'us-east') FROM regionsql.ranges WHERE table_name = 'notes'")
+	})
+}

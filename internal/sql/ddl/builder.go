@@ -66,9 +66,10 @@ func (b *tableBuilder) finish() {
 	if !b.table.HasQuery() {
 		setDefaultDependencies(b.table)
 	}
-	rejectIf((b.table.HasQuery() || b.table.IsTemporary()) && slices.ContainsFunc(b.table.Parameters, schema.IsExpiryParameter),
-		"row expiry in a materialized view or a temporary table")
-	pgerror.Must(b.table.FindExpiry())
+	if slices.ContainsFunc(b.table.Parameters, schema.IsExpiryParameter) {
+		rejectIf(b.table.HasQuery() || b.table.IsTemporary(), "row expiry in a materialized view or a temporary table")
+		pgerror.Must(b.table.ResolveExpiry(b.table.GetOwnExpiryParameters()))
+	}
 	b.applyRegionFrom()
 	b.checkRegionOfChildren()
 	b.addCrossRegionNotices()

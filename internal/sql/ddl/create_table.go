@@ -58,6 +58,9 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 		b.setPartitionKey(create.Partspec)
 	}
 	b.setParameters(create.Options, nil)
+	if parent != nil {
+		b.followParentParameters(parent, nil)
+	}
 	b.finish()
 	s.emptiedTables = append(s.emptiedTables, created.OID)
 }

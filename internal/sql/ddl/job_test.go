@@ -147,3 +147,16 @@ func TestOnlyUnreferencedStorageIsCollected(t *testing.T) {
 		}
 	})
 }
+
+func TestJobDoesNotRetryARaisedError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := connect(t, kvtest.NewStore())
+		servertest.Execute(t, connection, `SET statement_timeout = '10s'; CREATE TABLE t AS SELECT 1 AS id; CREATE FUNCTION refuse(id int, code text)
+			RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE USING ERRCODE = code; END$$`)
+		for _, code := range []string{"40001", "08006", "53100", "57P01", "58R01"} {
+			if _, err := connection.Exec(t.Context(), "CREATE INDEX ON t (refuse(id, '"+code+"'))"); servertest.GetSQLState(err) != code {
+				t.Errorf("CREATE INDEX returned %v, expected SQLSTATE %s", err, code)
+			}
+		}
+	})
+}

@@ -78,10 +78,14 @@ func (b *tableBuilder) getParameter(name, fallback string) string {
 // that do not apply to the new one.
 func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) {
 	set := readParameters(setOptions)
-	named := slices.Concat(set, readParameters(resetOptions))
+	reset := readParameters(resetOptions)
+	named := slices.Concat(set, reset)
 	oldColocation := b.getParameter("colocate_with", "")
 	b.table.Parameters = append(slices.DeleteFunc(b.table.Parameters,
 		func(p schema.Parameter) bool { return hasParameter(named, p.Name) }), set...)
+	if b.table.PartitionBound != nil {
+		b.completePartitionExpiry(reset)
+	}
 	kind := schema.LocalityKind(strings.ToLower(b.getParameter("locality", string(schema.Regional))))
 	if !slices.Contains(localityParameters["locality"], kind) {
 		fail(pgerrcode.InvalidParameterValue,
@@ -94,7 +98,7 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 		}
 		return isInapplicable
 	})
-	durability := strings.ToLower(b.getParameter("durability", schema.ZoneDurability))
+	durability := strings.ToLower(b.getParameter(schema.DurabilityParameter, schema.ZoneDurability))
 	if durability != schema.ZoneDurability && durability != schema.RegionDurability {
 		fail(pgerrcode.InvalidParameterValue, `invalid durability "%s"; valid values are: zone, region`, durability)
 	}

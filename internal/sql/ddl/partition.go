@@ -266,7 +266,7 @@ func (s *statement) detachPartition(parent, partition *schema.Table) {
 		fail(pgerrcode.UndefinedTable, `relation "%s" is not a partition of relation "%s"`, partition.Name, parent.Name)
 	}
 	s.removeFromParent(parent, partition.OID)
-	updateDescriptor(s, partition, (*schema.Table).DetachFromParent)
+	updateDescriptor(s, partition, s.editor.DetachFromParent)
 }
 
 // attachIndex implements ALTER INDEX ... ATTACH PARTITION.

@@ -89,7 +89,7 @@ func (s *statement) updatePartitions(parent *schema.Table, depth int) {
 	}
 	unlisted := schema.Clone(parent)
 	unlisted.PartitionKey.Partitions = old.PartitionKey.Partitions
-	hasOnlyNewList := schema.Equal(unlisted, old)
+	hasOnlyNewList := schema.Equal(unlisted, old) && s.editor.GetExpiryParameters(parent) == s.base.GetExpiryParameters(old)
 	for _, partition := range s.editor.ListPartitions(parent) {
 		isAttached := !slices.Contains(old.PartitionKey.Partitions, partition.OID)
 		if s.base.GetTable(partition.OID) == nil || hasOnlyNewList && !isAttached && !partition.PartitionBound.IsDefault {
@@ -106,10 +106,12 @@ func (s *statement) updatePartitions(parent *schema.Table, depth int) {
 		b := s.editTable(s.editor.GetTable(partition.OID))
 		if isAttached {
 			b.inheritObjects(parent, new(schema.Table))
+			b.followParentParameters(parent, nil)
 		} else {
 			b.inheritColumns(parent, old)
 			b.inheritObjects(parent, old)
 			b.inheritLocality(parent, old)
+			b.followParentParameters(parent, old)
 			b.checkOnlyKeyword(parent, partition)
 		}
 		if !schema.Equal(b.table, b.original) || len(b.change.Conversions) > 0 {
@@ -162,24 +164,6 @@ func (b *tableBuilder) inheritNewColumn(parent *schema.Table, source *schema.Col
 		if sequence.Sequence.OwnerColumn == source.ID {
 			b.change.Sequences[column.ID] = sequence
 		}
-	}
-}
-
-// listLocalityOptions returns the parameters of t that decide where its rows are stored, in the form of a WITH clause.
-func listLocalityOptions(t *schema.Table) (options []*pg_query.Node) {
-	for _, parameter := range t.Parameters {
-		if localityParameters[parameter.Name] != nil {
-			options = append(options, pg_query.MakeSimpleDefElemNode(parameter.Name, pg_query.MakeStrNode(parameter.Value), 0))
-		}
-	}
-	return options
-}
-
-// inheritLocality changes the locality of a partition that has had that of its parent.
-func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
-	listParameters := func(t *schema.Table) []schema.Parameter { return readParameters(listLocalityOptions(t)) }
-	if previous := listParameters(old); !b.hasOnlyKeyword() && !slices.Equal(listParameters(parent), previous) && slices.Equal(listParameters(b.table), previous) {
-		b.setParameters(listLocalityOptions(parent), listLocalityOptions(old))
 	}
 }
 

@@ -48,10 +48,7 @@ func isRowError(err error) bool {
 
 // isTransientError reports whether a repetition may avoid err, which then says nothing about a row or an expression.
 func isTransientError(err error) bool {
-	code := pgerror.GetCode(err)
-	return code == pgerror.RegionUnavailable || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsSystemError(code) ||
-		pgerrcode.IsTransactionRollback(code) || pgerrcode.IsInsufficientResources(code) ||
-		pgerrcode.IsConnectionException(code) || pgerrcode.IsInternalError(code) || code == pgerrcode.LockNotAvailable
+	return pgerror.GetOrigin(err) != pgerror.FromStatement
 }
 
 // Conversion is the state of the calls of ConvertRows for one schema change. It is not safe for concurrent use.

@@ -112,7 +112,7 @@ func (r *rowRules) newUniqueError(s *exec.State, index *indexRule, values []type
 	message, detail := `duplicate key value violates unique constraint "%s"`, "Key %s already exists."
 	if isExisting {
 		message, detail = `could not create unique index "%s"`, "Key %s is duplicated."
-	} else if s.IsRegionDurable || r.table.IsRegionDurable() {
+	} else if s.IsRegionDurable || r.isRegionDurable {
 		// A client that retries after 40003 takes this error as the acknowledgement of its first attempt.
 		if err := s.Txn.AwaitDurableReads(s.Ctx); err != nil {
 			return err

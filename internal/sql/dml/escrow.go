@@ -22,6 +22,7 @@ func (m *modification) compileEscrow(scope *plan.Scope, source *plan.Source, has
 func (w *writer) describeForEscrow() *escrow.Table {
 	t := &escrow.Table{
 		Layout: w.layout, FirstSlot: w.firstSlot, HasGeneratedColumns: len(w.generated) > 0, IsChanging: w.rebuild != nil,
+		IsRegionDurable: w.isRegionDurable,
 	}
 	addUse := func(ordinals []int, description string) {
 		t.ExactUses = append(t.ExactUses, escrow.ColumnUse{Ordinals: ordinals, Description: description})

@@ -17,10 +17,11 @@ import (
 // They work on extended rows: the columns, the values of the index expressions, then one flag per
 // index that says whether a partial index has the row.
 type rowRules struct {
-	table         *schema.Table
-	layout        *table.Layout
-	namespaceName string
-	schemaVersion int64
+	table           *schema.Table
+	layout          *table.Layout
+	namespaceName   string
+	schemaVersion   int64
+	isRegionDurable bool
 	// readOnlyRegions accept no further rows (S22).
 	readOnlyRegions []clusterid.RegionID
 	// isReadable is set if the user has SELECT on the table.
@@ -108,6 +109,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name,
 		firstSlot:     scope.AddRow(target, target.Name)}
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
+	r.isRegionDurable = scope.Environment.Catalog.IsRegionDurable(target)
 	r.generatedInputs = map[int][]int{}
 	r.schemaVersion = scope.Environment.Catalog.Version
 	r.isReadable = scope.Environment.Catalog.CanSelectRows(scope.Environment.User, target)

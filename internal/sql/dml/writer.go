@@ -30,8 +30,7 @@ type writer struct {
 	rowIDOrdinal  int
 	mutationCount int
 	// tracksRows is set if the statement may reach a row that it has already written.
-	tracksRows      bool
-	isRegionDurable bool
+	tracksRows bool
 	// isActionTarget is set if a referential action may change the table.
 	isActionTarget bool
 	// writesNewRows is set unless all mutations and actions of the table are deletes.
@@ -73,7 +72,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{rowRules: rules, group: group, local: scope.AllocateLocal(), actionLocal: scope.AllocateLocal(),
-		rowIDOrdinal: -1, isRegionDurable: target.IsRegionDurable()}
+		rowIDOrdinal: -1}
 	if primary := target.PrimaryIndex(); primary.Hidden {
 		w.rowIDOrdinal = target.GetOrdinal(primary.Columns[0].Column)
 	}

@@ -3,8 +3,8 @@ package expiry
 import (
 	"bytes"
 	"context"
+	"reflect"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -14,21 +14,19 @@ import (
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/dml"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
 )
 
-const (
-	// splitFactor divides the rows of a DELETE that some of them have failed.
-	splitFactor = 8
-	// lockTimeout bounds the wait for a child row. It also covers the suspension of the read leases on a global row.
-	lockTimeout = "2s"
-)
+// splitFactor divides the rows of a DELETE that some of them have failed.
+const splitFactor = 8
 
-var errNoClient = pgerror.Unsupported("a function that needs a client's session in the expiry of a row")
+// sessionParameters override the stored settings. lock_timeout bounds the wait for a table or a child row, and also covers
+// the suspension of the read leases on a global row. local_only is a guard for clients.
+var sessionParameters = map[string]string{"application_name": kind, "lock_timeout": "2s", "local_only": "off", "role": "none"}
 
 // deleteExpiredRows counts the rows that it must keep, by SQLSTATE, in batch.Counters.
 func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.Batch) error {
@@ -36,13 +34,14 @@ func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.
 	pgerror.Raise(batch.DecodePayload(payload))
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
-	expiry := findExpiry(relation)
+	expiry := findExpiry(txn, catalog, relation)
 	if expiry == nil {
 		return nil
 	}
 	primary := s.getPrimaryIndex(catalog, relation)
 	decoder, prefix := primary.NewDecoder([]int{expiry.Ordinal}), primary.AppendPrefix(nil, clusterid.RegionID(payload.Home))
-	row, isExpired := make([]types.Value, len(relation.Columns)), expiry.NewFilter(time.Now())
+	// Unlike time.Now, the snapshot has passed the cluster's check of this node's clock.
+	row, isExpired := make([]types.Value, len(relation.Columns)), expiry.NewFilter(txn.ReadTimestamp().Time())
 	var keys [][]byte
 	for _, pair := range pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{Columns: decoder.Columns, IsUntracked: true})) {
 		if !bytes.HasPrefix(pair.Key, prefix) {
@@ -54,30 +53,36 @@ func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.
 	if len(keys) == 0 {
 		return nil
 	}
-	x := executor.New(s.node, executor.NewAbsentConnection(errNoClient, nil))
-	values := pgerror.Must(settings.Import(relation.Owner, 0, map[string]string{"lock_timeout": lockTimeout}))
-	x.Context.Ctx = ctx
-	x.SetDatabase(catalog.GetNamespace(relation.Namespace).Database)
-	x.Settings.Replace(values, values)
-	d := deletion{x, batch, relation, func(row []types.Value) bool { return isExpired(row[expiry.Ordinal]) }}
-	return d.deleteRows(keys)
+	session := pgerror.Must(s.openSession(ctx, catalog, relation, sessionParameters))
+	defer session.Close()
+	return deletion{session, batch, relation, expiry, isExpired}.deleteRows(keys)
 }
 
 type deletion struct {
-	executor  *executor.Executor
+	session   Session
 	batch     *jobs.Batch
 	relation  *schema.Table
-	isExpired func(row []types.Value) bool
+	expiry    *schema.Expiry
+	isExpired func(types.Value) bool
 }
 
-// deleteRows leaves the rows that are in use to the next scan.
+// deleteRows leaves the rows that are in use to the next scan. It returns only the errors that no row has caused.
 func (d deletion) deleteRows(keys [][]byte) error {
-	err := d.runTransaction(keys)
-	code := pgerror.GetCode(err)
-	isInUse := pgerror.IsRetryable(err) || code == pgerrcode.LockNotAvailable
-	isRefused := pgerrcode.IsIntegrityConstraintViolation(code) || pgerrcode.IsPLpgSQLError(code) || pgerrcode.IsDataException(code)
+	var hasReachedRows bool
+	err := d.session.RunStatement("-- row expiry", func(x *executor.Executor) (err error) {
+		hasReachedRows = false
+		compiled := d.prepareDeletion(x, keys)
+		if hasReachedRows = compiled != nil; hasReachedRows {
+			_, err = x.Run(executor.Frame{}, &executor.Plan{Statement: compiled}, nil, executor.SinkFunc(func([]types.Value) error { return nil }))
+		}
+		return err
+	})
+	if err == nil || !hasReachedRows {
+		return err
+	}
+	code, origin := pgerror.GetCode(err), pgerror.GetOrigin(err)
 	switch {
-	case !isInUse && !isRefused:
+	case origin == pgerror.FromInterruption && code != pgerrcode.QueryCanceled: // Fewer rows may meet statement_timeout.
 		return err
 	case len(keys) > 1:
 		for part := range slices.Chunk(keys, max(len(keys)/splitFactor, 1)) {
@@ -85,37 +90,23 @@ func (d deletion) deleteRows(keys [][]byte) error {
 				return err
 			}
 		}
-	case isRefused:
+	case origin != pgerror.FromConflict && origin != pgerror.FromLock:
 		d.batch.Counters[code]++
 	}
 	return nil
 }
 
-func (d deletion) runTransaction(keys [][]byte) (err error) {
-	t, c := d.executor.Txn, &d.executor.Context
-	c.StatementTime, c.TransactionTime = time.Now(), time.Now()
-	t.Start()
-	defer t.EndRequest()
-	defer t.RollBack()
-	t.BeginRequest(sqltxn.Request{IsSingleStatement: true, IsLocal: true})
-	t.BeginAttempts()
-	for retry := sqltxn.RestartStatement; retry != sqltxn.NoRetry; retry, err = t.PrepareRetry(err, sqltxn.RestartStatement) {
-		err = pgerror.Catch(func() { d.attemptDeletion(keys) })
-	}
-	return t.EndAttempts(err)
-}
-
-func (d deletion) attemptDeletion(keys [][]byte) {
-	x := d.executor
-	pgerror.Raise(x.Txn.BeginStatement(sqltxn.StatementStart{MayWrite: true}))
-	pgerror.Raise(d.batch.CheckLease(x.Context.Ctx, x.Context.Txn))
-	// After a schema change, the keys or the ttl may no longer apply.
-	if !schema.Equal(x.Txn.Schema.Catalog.GetDescriptor(d.relation.OID), d.relation) {
-		return
+// prepareDeletion takes the table locks of the result. That is nil after a schema change, when keys or the ttl may no longer apply.
+func (d deletion) prepareDeletion(x *executor.Executor, keys [][]byte) *exec.Statement {
+	catalog, txn := x.Txn.Schema.Catalog, x.Context.Txn
+	pgerror.Raise(x.Txn.CheckWritable("DELETE"))
+	pgerror.Raise(d.batch.CheckLease(x.Context.Ctx, txn))
+	if !schema.Equal(catalog.GetDescriptor(d.relation.OID), d.relation) || !reflect.DeepEqual(findExpiry(txn, catalog, d.relation), d.expiry) {
+		return nil
 	}
 	x.Txn.Schema.RecordUseOfAll()
-	compiled := pgerror.Must(dml.CompileKeyDeletion(*x.NewEnvironment(""), d.relation, keys, d.isExpired))
-	pgerror.Must(x.Run(executor.Frame{}, &executor.Plan{Statement: compiled}, nil, executor.SinkFunc(func([]types.Value) error { return nil })))
-	pgerror.Raise(x.CommitTxn())
-	x.Txn.FinishCommit()
+	compiled := pgerror.Must(dml.CompileKeyDeletion(*x.NewEnvironment(""), d.relation, keys,
+		func(row []types.Value) bool { return d.isExpired(row[d.expiry.Ordinal]) }))
+	pgerror.Raise(x.Txn.UseTables(sqltxn.ListPlanLocks(catalog, compiled)))
+	return compiled
 }

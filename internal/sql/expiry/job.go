@@ -1,7 +1,7 @@
 // Package expiry deletes the rows that have outlived the ttl of their table.
 //
 // Each home of such a table has one job, so an unavailable region delays no other. The job scans its rows again and again.
-// The expired rows of a batch are deleted by one DELETE of the table's owner, which tests them again under their locks.
+// The expired rows of a batch are deleted by one DELETE in a session of the table's owner, which tests them again under their locks.
 package expiry
 
 import (
@@ -10,9 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -32,24 +35,68 @@ const (
 	schemaPollInterval = 5 * time.Second
 )
 
+// Session is a session without a client.
+type Session interface {
+	// RunStatement runs body, once or more often, as a writing statement in its own transaction.
+	RunStatement(text string, body func(*executor.Executor) error) error
+	Close()
+}
+
+// SessionOpener starts a Session of the owner of relation, with the startup parameters of a client. It ends with ctx.
+type SessionOpener func(ctx context.Context, catalog *schema.Catalog, relation *schema.Table, parameters map[string]string) (Session, error)
+
 type service struct {
-	node     *executor.Node
-	registry *jobs.Registry
+	node        *executor.Node
+	registry    *jobs.Registry
+	openSession SessionOpener
 }
 
 // RegisterJobs lets this node coordinate the jobs, and work for them.
-func RegisterJobs(registry *jobs.Registry, node *executor.Node) {
-	s := service{node, registry}
-	registry.Register(jobs.Kind{Name: kind, Discover: s.discoverJobs, Run: s.runScan, ProcessBatch: s.deleteExpiredRows})
+func RegisterJobs(registry *jobs.Registry, node *executor.Node, openSession SessionOpener) {
+	s := service{node, registry, openSession}
+	registry.Register(jobs.Kind{
+		Name: kind, Discover: s.discoverJobs, Includes: s.matchIncludedJobs, Run: s.runScan, ProcessBatch: s.deleteExpiredRows,
+	})
 }
 
-// findExpiry returns nil unless relation, which may be nil, has a ttl.
-func findExpiry(relation *schema.Table) *schema.Expiry {
+// findExpiry returns nil unless relation, which may be nil, has a ttl. Before cluster version 6, that of its parent does not count.
+func findExpiry(txn kv.Txn, catalog *schema.Catalog, relation *schema.Table) *schema.Expiry {
 	if relation == nil {
 		return nil
 	}
-	expiry, _ := relation.FindExpiry() // A schema change commits only valid parameters.
+	parameters := relation.GetOwnExpiryParameters()
+	if txn.GetClusterVersion() >= clusterversion.Version6 {
+		parameters = catalog.GetExpiryParameters(relation)
+	}
+	if parameters == (schema.ExpiryParameters{}) {
+		return nil
+	}
+	expiry, _ := relation.ResolveExpiry(parameters) // A schema change commits only valid parameters.
 	return expiry
+}
+
+// matchIncludedJobs makes a pause apply to every job of a table and of its partitions, whatever their home and owner.
+func (s service) matchIncludedJobs(ctx context.Context, txn kv.Txn, outerPayloads [][]byte) (func([]byte) bool, error) {
+	catalog, err := s.node.Catalogs.GetCatalog(ctx, txn)
+	if err != nil {
+		return nil, err
+	}
+	getTableOID := func(encoded []byte) schema.OID {
+		payload := new(jobspb.RowExpiry)
+		_ = proto.Unmarshal(encoded, payload) // runScan reports a damaged payload.
+		return payload.Table
+	}
+	included := map[schema.OID]bool{}
+	for _, payload := range outerPayloads {
+		oid := getTableOID(payload)
+		if relation := catalog.GetTable(oid); relation != nil && !included[oid] {
+			for _, partition := range catalog.ListDescendants(relation) {
+				included[partition.OID] = true
+			}
+		}
+		included[oid] = true
+	}
+	return func(payload []byte) bool { return included[getTableOID(payload)] }, nil
 }
 
 func (s service) getPrimaryIndex(catalog *schema.Catalog, relation *schema.Table) *table.Index {
@@ -62,7 +109,7 @@ func (s service) discoverJobs(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(relation) != nil }) {
+		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(txn, catalog, relation) != nil }) {
 			for _, home := range s.getPrimaryIndex(catalog, relation).Layout.Homes {
 				description := catalog.GetFullName(relation)
 				if home != clusterid.GlobalHome {
@@ -82,7 +129,7 @@ func (s service) discoverJobs(ctx context.Context) error {
 func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kvkey.Span {
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
-	if findExpiry(relation) == nil || relation.Owner != payload.Owner {
+	if findExpiry(txn, catalog, relation) == nil || relation.Owner != payload.Owner {
 		return nil
 	}
 	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kvkey.Span) bool {

@@ -30,16 +30,40 @@ func IsExpiryParameter(parameter Parameter) bool {
 	return parameter.Name == TTLColumnParameter || parameter.Name == TTLParameter
 }
 
-// FindExpiry returns nil for a table without the parameters, and an error if they are invalid.
-func (t *Table) FindExpiry() (*Expiry, error) {
-	if !slices.ContainsFunc(t.Parameters, IsExpiryParameter) {
-		return nil, nil
-	}
-	values := map[string]string{}
+// ExpiryParameters has the values of the two. The zero value means that no row expires.
+type ExpiryParameters struct{ Column, TTL string }
+
+// GetOwnExpiryParameters ignores the parent of t.
+func (t *Table) GetOwnExpiryParameters() (own ExpiryParameters) {
 	for _, parameter := range t.Parameters {
-		values[parameter.Name] = parameter.Value
+		switch parameter.Name {
+		case TTLColumnParameter:
+			own.Column = parameter.Value
+		case TTLParameter:
+			own.TTL = parameter.Value
+		}
 	}
-	name, text := values[TTLColumnParameter], values[TTLParameter]
+	return own
+}
+
+// SetExpiryParameters replaces those of t.
+func (t *Table) SetExpiryParameters(own ExpiryParameters) {
+	if t.Parameters = slices.DeleteFunc(t.Parameters, IsExpiryParameter); own != (ExpiryParameters{}) {
+		t.Parameters = append(t.Parameters, Parameter{Name: TTLColumnParameter, Value: own.Column}, Parameter{Name: TTLParameter, Value: own.TTL})
+	}
+}
+
+// GetExpiryParameters returns those of t, or else those of its nearest ancestor that has any.
+func (c *Catalog) GetExpiryParameters(t *Table) ExpiryParameters {
+	if source := c.findInAncestry(t, IsExpiryParameter); source != nil {
+		return source.GetOwnExpiryParameters()
+	}
+	return ExpiryParameters{}
+}
+
+// ResolveExpiry returns an error if parameters are invalid for t.
+func (t *Table) ResolveExpiry(parameters ExpiryParameters) (*Expiry, error) {
+	name, text := parameters.Column, parameters.TTL
 	if name == "" || text == "" {
 		return nil, pgerror.New(pgerrcode.InvalidParameterValue, "the parameters ttl_column and ttl must be set and reset together")
 	}

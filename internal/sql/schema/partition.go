@@ -78,8 +78,34 @@ func (t *Table) MapColumns(other *Table) []int {
 	return ordinals
 }
 
-// DetachFromParent leaves t the indexes and constraints that it has inherited, but not the triggers.
-func (t *Table) DetachFromParent() {
+// ListAncestry returns t, its parent, and so on.
+func (c *Catalog) ListAncestry(t *Table) (tables []*Table) {
+	for ; t != nil; t = c.GetTable(t.PartitionBound.Parent) {
+		if tables = append(tables, t); t.PartitionBound == nil {
+			break
+		}
+	}
+	return tables
+}
+
+// findInAncestry returns the first of ListAncestry with a parameter that matches, or nil.
+func (c *Catalog) findInAncestry(t *Table, matches func(Parameter) bool) *Table {
+	for _, candidate := range c.ListAncestry(t) {
+		if slices.ContainsFunc(candidate.Parameters, matches) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// DetachFromParent leaves t the indexes, the constraints and the durability that it has inherited, but not the triggers and the ttl.
+func (c *Catalog) DetachFromParent(t *Table) {
+	if c.IsRegionDurable(t) {
+		t.SetRegionDurable()
+	}
+	if t.GetOwnExpiryParameters() == c.GetExpiryParameters(c.GetTable(t.PartitionBound.Parent)) {
+		t.SetExpiryParameters(ExpiryParameters{})
+	}
 	t.PartitionBound, t.Checks = nil, slices.DeleteFunc(t.Checks, func(c Check) bool { return c.IsPartitionBound })
 	t.Triggers = slices.DeleteFunc(t.Triggers, func(trigger *Trigger) bool { return trigger.Inherited != 0 })
 	for _, inherited := range t.ListInheritedOIDs() {

@@ -221,6 +221,7 @@ func (e *Editor) listAffected(changed []OID) []OID {
 		affected = append(affected, e.listRivalRoutines(oid)...)
 		if child := e.GetTable(oid); child != nil {
 			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
+			affected = append(affected, e.listNewlyDurablePartitions(child)...)
 		}
 		// Plans do not record the types and text search configurations that they name, so every transaction of the database counts as a user.
 		if original := e.base.descriptors[oid]; IsStandaloneType(original) {

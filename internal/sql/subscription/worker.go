@@ -317,9 +317,9 @@ func getDepth(catalog *schema.Catalog, table *schema.Table) (depth int) {
 
 // isTransient reports whether the cause of err is not the change that got it.
 func isTransient(err error) bool {
-	failure, hasCode := errors.AsType[*pgerror.Error](err)
-	return !hasCode || !failure.IsRaised && (pgerrcode.IsTransactionRollback(failure.Code) || pgerrcode.IsOperatorIntervention(failure.Code) ||
-		pgerrcode.IsConnectionException(failure.Code) || failure.Code == pgerror.RegionUnavailable)
+	_, hasCode := errors.AsType[*pgerror.Error](err)
+	origin := pgerror.GetOrigin(err)
+	return !hasCode || origin == pgerror.FromConflict || origin == pgerror.FromInterruption || origin == pgerror.FromResources
 }
 
 // addContext puts a prefix before the message of err, and adds its detail, since regionsql.jobs shows only the message.

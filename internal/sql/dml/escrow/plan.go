@@ -27,6 +27,7 @@ type Table struct {
 	PartialIndexes      []PartialIndex
 	ExactUses           []ColumnUse
 	HasGeneratedColumns bool
+	IsRegionDurable     bool
 	// IsChanging is set during a schema change.
 	IsChanging bool
 }

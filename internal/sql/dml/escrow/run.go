@@ -154,7 +154,7 @@ func (p *Plan) maybeForwardEscrow(s *exec.State, request *kv.Escrow, err error) 
 	}
 	isOnlyWrite := s.AcceptsCommittedRow && p.escrow.candidates == nil && !p.Table.IsChanging
 	needsRow := len(p.Returning) > 0 || p.escrow.fallibleGuards != nil
-	if isOnlyWrite && !needsRow && request.IsRepeatable() && !p.Table.Layout.Table.IsRegionDurable() {
+	if isOnlyWrite && !needsRow && request.IsRepeatable() && !p.Table.IsRegionDurable {
 		target.EncodedEscrow = codec.Append(make([]byte, 0, typicalEscrowBytes), request)
 	}
 }
