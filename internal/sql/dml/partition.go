@@ -23,7 +23,7 @@ type router struct {
 	parent *writer
 	leaves []*leaf
 	byOID  map[schema.OID]*leaf
-	keys   []exec.Expr
+	search *partitionSearch
 	// rowSlot is where keys, conditions and insertions read the new row of parent.
 	rowSlot int
 	// local holds the routerRun.
@@ -49,9 +49,11 @@ type leaf struct {
 
 // routerRun is the state of a router in one execution.
 type routerRun struct {
-	// latest has got the previous row, and is tried first.
+	// latest has got the previous row.
 	latest *leaf
+	// isUsed is the set of used.
 	used   []*leaf
+	isUsed map[*leaf]bool
 	// insertedCount counts the calls of insertRow.
 	insertedCount int64
 }
@@ -59,13 +61,6 @@ type routerRun struct {
 func newRouter(scope *plan.Scope, parent *writer, command string) (r *router, err error) {
 	scope = scope.NewSibling()
 	r = &router{parent: parent, byOID: map[schema.OID]*leaf{}, rowSlot: scope.AddRow(parent.table, parent.table.Name), local: scope.AllocateLocal()}
-	for _, text := range parent.table.PartitionKey.Expressions {
-		key, err := scope.CompileStoredExpression(text)
-		if err != nil {
-			return nil, err
-		}
-		r.keys = append(r.keys, key)
-	}
 	for _, partition := range scope.Environment.Catalog.ListDescendants(parent.table) {
 		if scope.UsePartition(partition, command); partition.PartitionKey != nil {
 			continue
@@ -79,7 +74,10 @@ func newRouter(scope *plan.Scope, parent *writer, command string) (r *router, er
 		}
 		r.leaves, r.byOID[partition.OID] = append(r.leaves, l), l
 	}
-	return r, nil
+	if command != "DELETE" {
+		r.search, err = r.compileSearch(scope, parent.table)
+	}
+	return r, err
 }
 
 // mapRow returns the row of l whose columns are those of parentRow. getOther supplies the hidden ones.
@@ -162,13 +160,17 @@ func (r *router) getRun(s *exec.State) *routerRun { return exec.GetLocal[routerR
 func (r *router) start(s *exec.State) {
 	run := r.getRun(s)
 	run.latest, run.used, run.insertedCount = nil, run.used[:0], 0
+	clear(run.isUsed)
 }
 
 // useLeaf returns the batch of l, which endMutation will flush.
 func (r *router) useLeaf(s *exec.State, l *leaf) *batch {
 	if run := r.getRun(s); run.latest != l {
-		if run.latest = l; !slices.Contains(run.used, l) {
-			run.used = append(run.used, l)
+		if run.isUsed == nil {
+			run.isUsed = map[*leaf]bool{}
+		}
+		if run.latest = l; !run.isUsed[l] {
+			run.used, run.isUsed[l] = append(run.used, l), true
 		}
 	}
 	return l.getBatch(s)
@@ -196,20 +198,13 @@ func (l *leaf) containsRow(s *exec.State) (bool, error) {
 
 // findLeaf returns the partition of the row at rowSlot.
 func (r *router) findLeaf(s *exec.State) (*leaf, error) {
-	if latest := r.getRun(s).latest; latest != nil {
-		if isFound, err := latest.containsRow(s); isFound || err != nil {
-			return latest, err
-		}
-	}
-	for _, l := range r.leaves {
-		if isFound, err := l.containsRow(s); isFound || err != nil {
-			return l, err
-		}
+	if l, err := r.search.findLeaf(s); l != nil || err != nil {
+		return l, err
 	}
 	var detail string
 	if parent := r.parent; parent.isReadable {
 		var values []string
-		for _, key := range r.keys {
+		for _, key := range r.search.keys {
 			value, _ := key.Eval(s) // An error leaves NULL, and the row has no partition anyway.
 			values = append(values, formatValue(s, key.Type(), value))
 		}
