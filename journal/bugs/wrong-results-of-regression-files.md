@@ -9,4 +9,5 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | `EXECUTE ... INTO` and `OFFSET` skipped calls of a volatile function | The first stopped after one row, and the second preceded the projection | `visibility.sql` |
 | An uncorrelated call in a correlated `ROWS FROM` ran for each outer row | All calls were opened again | `visibility.sql` |
 | `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |
+| `pg_typeof(NULL)` was `text` | Each untyped argument for `any` became text | `catalogs.sql` |
 | `has_table_privilege` was true for `pg_authid` | All virtual tables counted as readable. Reading it was refused correctly | `catalogs.sql` |

@@ -255,7 +255,7 @@ func instantiateFunction(f Function, arguments []types.Type) (*Function, error) 
 	pending := []*types.Type{&f.Result}
 	for i, argument := range arguments {
 		parameters[i] = f.getParameter(i)
-		if parameters[i].Is(types.Any) && isUnknown(argument) {
+		if parameters[i].Is(types.Any) && isUnknown(argument) && f.Name != "pg_typeof" {
 			parameters[i] = types.Text
 		} else if parameters[i].Is(types.Any) && argument.HasDomain() {
 			parameters[i] = argument

@@ -60,6 +60,26 @@ func (s *statement) hasOnlyKeyword() bool {
 	return name != nil && !name.Inh
 }
 
+// hasRecursiveCommand reports whether the statement has an ALTER TABLE command without ONLY that matches.
+func (s *statement) hasRecursiveCommand(matches func(*pg_query.AlterTableCmd) bool) bool {
+	return !s.hasOnlyKeyword() &&
+		slices.ContainsFunc(s.Statement.GetAlterTableStmt().GetCmds(), func(node *pg_query.Node) bool { return matches(node.GetAlterTableCmd()) })
+}
+
+func isTriggerModeCommand(command *pg_query.AlterTableCmd) bool {
+	_, setsMode := triggerModes[command.Subtype]
+	return setsMode
+}
+
+// overridesPartitions reports whether the statement sets what a partition may have changed for itself. It then applies
+// to the partitions even if it makes no difference to their parent.
+func (s *statement) overridesPartitions() bool {
+	return s.hasRecursiveCommand(func(command *pg_query.AlterTableCmd) bool {
+		return command.Subtype == pg_query.AlterTableType_AT_ColumnDefault || command.Subtype == pg_query.AlterTableType_AT_DropNotNull ||
+			isTriggerModeCommand(command)
+	})
+}
+
 // checkOnlyKeyword rejects a statement with ONLY that needs to change the columns, checks or foreign keys of a partition.
 // As in PostgreSQL, dropping an index or a foreign key always drops its copies.
 func (b *tableBuilder) checkOnlyKeyword(parent, original *schema.Table) {
@@ -92,7 +112,7 @@ func (s *statement) updatePartitions(parent *schema.Table, depth int) {
 	hasOnlyNewList := schema.Equal(unlisted, old) && s.editor.GetExpiryParameters(parent) == s.base.GetExpiryParameters(old)
 	for _, partition := range s.editor.ListPartitions(parent) {
 		isAttached := !slices.Contains(old.PartitionKey.Partitions, partition.OID)
-		if s.base.GetTable(partition.OID) == nil || hasOnlyNewList && !isAttached && !partition.PartitionBound.IsDefault {
+		if s.base.GetTable(partition.OID) == nil || hasOnlyNewList && !isAttached && !partition.PartitionBound.IsDefault && !s.overridesPartitions() {
 			continue
 		}
 		if s.rowWork != nil {
@@ -143,10 +163,13 @@ func (b *tableBuilder) inheritColumns(parent, old *schema.Table) {
 			b.inheritNewColumn(parent, &column)
 		default:
 			own := resolveColumn(b.table, column.Name)
-			if column.NotNull != previous.NotNull {
+			isSetBy := func(subtype pg_query.AlterTableType) bool {
+				return b.hasRecursiveCommand(func(c *pg_query.AlterTableCmd) bool { return c.Subtype == subtype && c.Name == column.Name })
+			}
+			if column.NotNull != previous.NotNull || isSetBy(pg_query.AlterTableType_AT_DropNotNull) {
 				own.NotNull = column.NotNull || slices.Contains(b.table.PrimaryIndex().ListColumnIDs(), own.ID)
 			}
-			if column.Default != previous.Default && column.Identity == 0 && !b.hasOnlyKeyword() {
+			if column.Default != previous.Default && column.Identity == 0 && !b.hasOnlyKeyword() || isSetBy(pg_query.AlterTableType_AT_ColumnDefault) {
 				own.Default = column.Default
 			}
 			own.Generated = column.Generated
@@ -286,7 +309,11 @@ func (b *tableBuilder) inheritTriggers(parent, old *schema.Table, ids map[kvrow.
 		copied.Inherited, copied.Columns, copied.Comment = copied.OID, translateIDs(copied.Columns, ids), ""
 		if position := slices.IndexFunc(existing, func(own *schema.Trigger) bool { return own.Inherited == copied.Inherited }); position >= 0 {
 			own := existing[position]
-			if copied.OID, copied.Constraint, copied.Comment = own.OID, own.Constraint, own.Comment; previous.Mode == copied.Mode || b.hasOnlyKeyword() {
+			setsMode := func(c *pg_query.AlterTableCmd) bool {
+				return isTriggerModeCommand(c) && cmp.Or(c.Name, copied.Name) == copied.Name
+			}
+			copied.OID, copied.Constraint, copied.Comment = own.OID, own.Constraint, own.Comment
+			if previous.Mode == copied.Mode && !b.hasRecursiveCommand(setsMode) || b.hasOnlyKeyword() {
 				copied.Mode = own.Mode
 			}
 		} else if copied.OID = b.allocateOID(); constraint != nil {

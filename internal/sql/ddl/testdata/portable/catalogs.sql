@@ -53,3 +53,7 @@ CREATE ROLE catalog_reader
 --> ERROR 42501: permission denied to create role
 SELECT has_table_privilege('catalog_reader', 'pg_authid', 'select'), has_table_privilege('catalog_reader', 'pg_roles', 'select')
 --> ERROR 42704: role "catalog_reader" does not exist
+
+-- An untyped literal has no type yet.
+SELECT pg_typeof(NULL), pg_typeof('a')
+--> unknown | unknown

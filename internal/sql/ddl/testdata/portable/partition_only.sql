@@ -69,3 +69,33 @@ SELECT indisvalid FROM pg_index WHERE indexrelid = 'events_id'::regclass
 SELECT * FROM pg_partition_ancestors('events_low_id')
 --> events_low_id
 --> events_id
+
+-- Without ONLY a command reaches the partitions at every level, even if their parent needs no change.
+CREATE TABLE notes (id int, body text DEFAULT 'parent', rank int) PARTITION BY LIST (id)
+--> CREATE TABLE
+CREATE TABLE notes_middle PARTITION OF notes FOR VALUES IN (1) PARTITION BY LIST (id)
+--> CREATE TABLE
+CREATE TABLE notes_leaf PARTITION OF notes_middle (body DEFAULT 'own', rank NOT NULL DEFAULT 7) FOR VALUES IN (1)
+--> CREATE TABLE
+CREATE FUNCTION report_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE NOTICE ''%'', NEW; RETURN NEW; END'
+--> CREATE FUNCTION
+CREATE TRIGGER report_note BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION report_note()
+--> CREATE TRIGGER
+ALTER TABLE notes_leaf DISABLE TRIGGER report_note
+--> ALTER TABLE
+ALTER TABLE notes ALTER body SET DEFAULT 'parent', ALTER rank DROP DEFAULT, ALTER rank DROP NOT NULL
+--> ALTER TABLE
+INSERT INTO notes_leaf (id) VALUES (1) RETURNING *
+--> 1 | parent | NULL
+--> INSERT 0 1
+ALTER TABLE notes ENABLE TRIGGER report_note
+--> ALTER TABLE
+INSERT INTO notes (id) VALUES (1)
+--> NOTICE: (1,parent,)
+--> INSERT 0 1
+ALTER TABLE ONLY notes DISABLE TRIGGER USER
+--> ALTER TABLE
+ALTER TABLE notes DISABLE TRIGGER USER
+--> ALTER TABLE
+INSERT INTO notes (id) VALUES (1)
+--> INSERT 0 1
