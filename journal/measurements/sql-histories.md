@@ -65,3 +65,22 @@ extension of escrow to assignments.
 | A foreign key that fails validation has already cascaded | Correct by reading: it has no actions until it is published |
 | A delta reaches a row whose copy does not exist yet | Correct by reading: the absent copy is a read, which conflicts with the backfill |
 | Every `UPDATE` of a transaction leaves its values as they were | Open, by reading. Nothing is buffered, so it commits as a reader, without validating a bounded-stale read. The checker holds it to a writer's guarantees, and has not yet reported it |
+
+## Functions, triggers and range moves
+
+The histories of 0.4.0 had no stable function, and so missed [lost writes](../bugs/dropped-restart-loses-writes.md) and
+[oversold stock](../bugs/function-reads-escape-fast-paths.md). `functions.go` adds calls in 15 positions, scripts that a function or trigger runs, and cursors. The model
+gives the answers of PostgreSQL 15 for 500 such histories. Each row is four seeds of `go test ./internal/tools/faults`, in virtual time:
+
+| Code | Test | Histories | Violations |
+| --- | --- | ---: | ---: |
+| 5dae3ed3 | `RandomFunctionCalls` | 2,403 | 68 |
+| Fixed | The same | 2,388 | 0 |
+| Fixed, but a restart can be dropped | The same | 2,342 | 12 |
+| Fixed, but updates with calls are combined | The same | 2,388 | 5 |
+| Fixed, but a cursor ignores the reads of functions | The same | 2,403 | 43 |
+| 5dae3ed3 | `RandomFilteredScans -duration 100s` | 8,174 | 2, both [write skew after a move](../bugs/move-hides-change-from-scan.md) |
+
+The first version mixed all shapes evenly, and found only 2 wrong orders of writers in 2,308 histories. Half of the histories now have one of two plots: forwarded single statements
+that read one another's rows, or a script whose call reads another region. That raised it to 25. The write skew needs a row that matches a filter only between two copies,
+which are 10 ms apart, so it has a plot of its own. Only the stale cursors are frequent enough for a mutation that must be detected in every run.

@@ -8,5 +8,7 @@ var effectMutations = []mutation{
 	{integrationPackage, "TestPlanChoiceCallsNoRoutine", "sql/exec/effects.go", " && GetEffects(expression) == 0", ""},
 	{integrationPackage, "TestCursorWithAFunctionSeesEveryAcknowledgedCommit", "sql/exec/effects.go",
 		" || st.CallEffects.HasAny(builtin.ReadsTables)", ""},
+	// The checker of random SQL histories reports about ten stale cursors in each seed.
+	{"tools/faults", "TestRandomFunctionCalls", "sql/exec/effects.go", " || st.CallEffects.HasAny(builtin.ReadsTables)", ""},
 	{integrationPackage, "TestReportUsesOneValueOfEachSubquery", "sql/exec/report_values.go", "return hasher.hash, err", "return 0, err"},
 }

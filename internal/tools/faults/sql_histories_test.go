@@ -33,6 +33,12 @@ func TestRandomFilteredScans(t *testing.T) {
 	})
 }
 
+func TestRandomFunctionCalls(t *testing.T) {
+	checkHealthyCluster(t, 1, sqlhistory.Config{
+		Duration: *duration / 2, Concurrency: 3 * *concurrency, HasOnlyFunctions: true,
+	})
+}
+
 func checkHealthyCluster(t *testing.T, nodesPerRegion int, config sqlhistory.Config) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
 		cluster := servertest.Start(t, servertest.Options{

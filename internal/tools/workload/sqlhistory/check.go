@@ -57,7 +57,7 @@ func (t *transaction) mayHaveWritten() bool {
 		case rollBackToSavepoint:
 			hasWrite = hadWriteAtSavepoint
 		case mutation:
-			hasWrite = hasWrite || next.observed == nil || next.observed.rowCount > 0
+			hasWrite = hasWrite || next.observed == nil || next.hasWritten(*next.observed)
 		}
 	}
 	return hasWrite && t.outcome != aborted

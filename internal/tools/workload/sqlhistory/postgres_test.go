@@ -27,8 +27,8 @@ func TestModelGivesTheAnswersOfPostgreSQL(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for id := range 2*historyCount + historyCount/5 {
-		draw := []func(uint64, int, []string) *history{drawHistory, drawPredicateHistory, drawTriggerHistory}[id/historyCount]
+	for id := range 3*historyCount + historyCount/5 {
+		draw := []func(uint64, int, []string) *history{drawHistory, drawPredicateHistory, drawFunctionHistory, drawTriggerHistory}[id/historyCount]
 		h, opened := draw(1, id, w.homes), openSession(w.target, "", 0, map[string]string{})
 		for _, next := range slices.Concat([]*transaction{h.setup}, h.concurrent, []*transaction{h.final}) {
 			for i := range next.steps {

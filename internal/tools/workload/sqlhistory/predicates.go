@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // In a predicate history each writer scans with a filter and then changes another row, or moves a row into or out of
@@ -12,9 +13,15 @@ import (
 // maxFilterValue bounds the constants of filters and the values that are written, so that writes often cross a filter.
 const maxFilterValue = 4
 
+// One in transientMatchDivisor predicate histories is that of drawTransientMatchHistory.
+const transientMatchDivisor = 3
+
 // drawPredicateHistory depends only on its arguments.
 func drawPredicateHistory(seed uint64, id int, homes []string) *history {
 	g := newGenerator(seed, id, homes)
+	if id%transientMatchDivisor == 0 {
+		return g.drawTransientMatchHistory()
+	}
 	g.initialCount = 1 + g.random.Int32N(maxFilterValue)
 	first, keyCount := g.hotRows[0], pick(g.random, int(regionBit), rowsPerTable)
 	g.hotRows = []rowID{first}
@@ -45,6 +52,37 @@ func drawPredicateHistory(seed uint64, id int, homes []string) *history {
 	}
 	h.concurrent = append(h.concurrent, g.drawReaders(h.concurrent, homes)...)
 	h.final = g.drawFinalRead()
+	return h
+}
+
+// drawTransientMatchHistory lets a row match a filter for a few milliseconds, which may lie between two copies of a range
+// move. A slow writer scans meanwhile, and then takes the other row out of the filter, as in write skew.
+func (g *generator) drawTransientMatchHistory() *history {
+	transient := rowID(pick(g.random, stockTable, countersTable)*rowsPerTable) + rowID(g.random.IntN(int(regionBit)))
+	g.clientRegions = g.homes[:1]
+	g.appendStatement(g.buildInsert(transient, 0))
+	g.appendStatement(g.buildInsert(transient^itemBit, 1))
+	h := &history{id: g.historyID, setup: g.finishTransaction(implicit)}
+	setAvailable := func(id rowID, value int32) {
+		g.appendStatement(g.buildUpdate(g.selectByKey(id, wholeKey), g.assignConstant(available, value), projection{}))
+	}
+	setAvailable(transient, 1)
+	entry := g.finishTransaction(implicit)
+	entry.startDelay, entry.usesParameters = drawDuration(g.random, 20*time.Millisecond, 200*time.Millisecond), false
+	drawScanner := func(removed rowID, sentAs protocol) *transaction {
+		g.appendStatement(beginBlock)
+		g.appendStatement(buildCount(g.selectByKey(transient, regionBit|shardBit).addCondition(g.requireMinimum(available, 1))))
+		setAvailable(removed, 0)
+		g.appendStatement(commitBlock)
+		t := g.finishTransaction(sentAs)
+		t.trigger, t.usesParameters = entry, false
+		t.steps[1].isBatched = true
+		return t
+	}
+	slow, fast := drawScanner(transient^itemBit, interactive), drawScanner(transient, pipelined)
+	slow.steps[2].thinkTime = drawDuration(g.random, 300*time.Millisecond, 2*time.Second)
+	fast.startDelay = drawDuration(g.random, time.Millisecond, 5*time.Millisecond)
+	h.concurrent, h.final = []*transaction{entry, slow, fast}, g.drawFinalRead()
 	return h
 }
 

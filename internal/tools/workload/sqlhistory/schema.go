@@ -42,7 +42,8 @@ func drawSchema(random *rand.Rand, target *client.Target) string {
 			statements = append(statements, formatPartialIndex(t))
 		}
 	}
-	statements = append(statements, formatDerivedRegionSchema(target), formatTicketSchema(target), formatTriggerSchema(target))
+	statements = append(statements, formatDerivedRegionSchema(target), formatTicketSchema(target), formatTriggerSchema(target),
+		formatFunctionSchema(target))
 	return strings.Join(append(statements, "CREATE UNIQUE INDEX ON stock (history, token)"), "; ")
 }
 

@@ -30,6 +30,8 @@ type statement struct {
 	readsWholeRows bool
 	// readsLines means that it returns the children of rows.
 	readsLines bool
+	// isWriteReported, unless nil, replaces the row count as the sign that a mutation has changed a row.
+	isWriteReported func(result) bool
 	// apply runs the statement on the model. After a failure the caller discards the database.
 	apply func(*database) result
 }
@@ -47,6 +49,10 @@ var (
 	setRecoveryPoint        = statement{kind: control, sql: "SAVEPOINT recovery"}
 	rollBackToRecoveryPoint = statement{kind: control, sql: "ROLLBACK TO recovery"}
 )
+
+func (s *statement) hasWritten(answer result) bool {
+	return answer.rowCount > 0 && (s.isWriteReported == nil || s.isWriteReported(answer))
+}
 
 func (s *statement) accessesRows() bool { return s.rows != 0 }
 

@@ -37,6 +37,8 @@ const (
 	firstPredicateID = 1 << 30
 	// triggerDivisor does the same for the histories of triggers.go, whose ids count down from -firstPredicateID.
 	triggerDivisor = 8
+	// functionDivisor does the same for the histories of functions.go, which share the ids of those of predicates.go.
+	functionDivisor = 4
 )
 
 // changedTables gives the tables whose schemas change, for successive seeds. Some runs have none, because a
@@ -53,6 +55,8 @@ type Config struct {
 	Concurrency int
 	// HasOnlyPredicates replaces the general histories with those of filtered scans.
 	HasOnlyPredicates bool
+	// HasOnlyFunctions replaces them with those of functions.go.
+	HasOnlyFunctions bool
 	// ReportEvent receives a line for each schema change and range move.
 	ReportEvent func(message string)
 }
@@ -134,6 +138,8 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 			w.runHistories(ctx, starting, sessions, func() *history {
 				if w.config.HasOnlyPredicates {
 					return w.drawNextPredicateHistory()
+				} else if w.config.HasOnlyFunctions {
+					return w.drawNextFunctionHistory()
 				}
 				return drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes)
 			})
@@ -163,6 +169,12 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 			})
 		})
 	}
+	for range 1 + w.config.Concurrency/functionDivisor {
+		sessions := newSessionPool(w.target, forkRandom())
+		if !w.config.HasOnlyPredicates {
+			tasks.Go(func() { w.runHistories(ctx, starting, sessions, w.drawNextFunctionHistory) })
+		}
+	}
 	injectFaults()
 	running, stopWatching := context.WithCancel(ctx)
 	go func() {
@@ -175,6 +187,10 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 
 func (w *Workload) drawNextPredicateHistory() *history {
 	return drawPredicateHistory(w.config.Seed, firstPredicateID+int(w.lastPredicateID.Add(1)), w.homes)
+}
+
+func (w *Workload) drawNextFunctionHistory() *history {
+	return drawFunctionHistory(w.config.Seed, firstPredicateID+int(w.lastPredicateID.Add(1)), w.homes)
 }
 
 // runOperations runs an operator's statements until ctx ends. They may fail, but not with an internal error.
