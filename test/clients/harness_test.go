@@ -55,6 +55,7 @@ func runWithServers(ctx context.Context, m *testing.M) error {
 	}
 	server, err := postgres.Start(ctx, postgres.Config{Settings: map[string]string{
 		"wal_level": "logical", "wal_retrieve_retry_interval": "200ms", "max_replication_slots": "32", "max_wal_senders": "32",
+		"max_logical_replication_workers": "16", "max_worker_processes": "32",
 	}})
 	if err != nil {
 		return err

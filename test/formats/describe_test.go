@@ -86,6 +86,9 @@ func (d *describer) describeFormats(version clusterversion.Version, released ent
 	d.describeConstants(described, reached)
 	describeProtobufFiles(described)
 	describeRowFormats(described)
+	if version >= clusterversion.Version6 {
+		describeOperationRecords(described)
+	}
 	if released == nil {
 		released = described
 	}
@@ -194,6 +197,16 @@ func describeRowFormats(described entries) {
 		"chunk": protocol.AppendToChunk(nil, key, write),
 	} {
 		described[entryKey{bytesCategory, "kv." + name, ""}] = fmt.Sprintf("%x", data)
+	}
+}
+
+func describeOperationRecords(described entries) {
+	rowKey := append(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1, Class: 2}, 3, 4), 5)
+	for name, operation := range map[string]kvkey.Operation{
+		"Insertion": kvkey.Insertion, "Update": kvkey.Update, "Deletion": kvkey.Deletion, "UpdateSource": kvkey.UpdateSource,
+		"UpdateTarget": kvkey.UpdateTarget, "IdenticalUpdate": kvkey.IdenticalUpdate, "Backfill": kvkey.Backfill,
+	} {
+		described[entryKey{bytesCategory, "kv.operationKey", name}] = fmt.Sprintf("%x", kvkey.AppendOperationKey(nil, rowKey, 6, operation))
 	}
 }
 

@@ -84,6 +84,11 @@ func GetIndexID(key []byte) IndexID {
 	return IndexID(binary.BigEndian.Uint64(key[kvkey.IndexPrefixLength-8:]))
 }
 
+// GetOperationIndex returns the index that has the operation records of id.
+func (id IndexID) GetOperationIndex() IndexID {
+	return NewIndexID(uint32(id>>32), kvkey.OperationIndex)
+}
+
 // IndexSet is immutable.
 type IndexSet map[IndexID]bool
 
@@ -92,6 +97,8 @@ func (d Demand) GetMode(key []byte, secondaryIndexes IndexSet) Mode {
 	switch {
 	case kvkey.GetPartition(key).Home == internalHome, FeedSpan.Contains(key):
 		return Skipped
+	case kvkey.IsOperationRecord(key):
+		return NewRowOnly
 	case !secondaryIndexes[GetIndexID(key)]:
 		return BothRows
 	case d.IncludesIndexes:

@@ -12,25 +12,32 @@ import (
 type Shard struct{ Index, Count int }
 
 // Contains hashes only the columns of key, so a row keeps its shard when it changes its home or its table is truncated.
+// The operation record of a row is in that row's shard.
 func (s Shard) Contains(key []byte) bool {
+	if kvkey.IsOperationRecord(key) {
+		key = key[:len(key)-kvkey.OperationSuffixLength]
+	}
 	return s.Count <= 1 || xxhash.Sum64(key[kvkey.IndexPrefixLength:])%uint64(s.Count) == uint64(s.Index)
 }
 
-// Filter selects changes by their keys. The zero value selects all.
+// Filter selects changes by their keys. The zero value selects all but the operation records.
 type Filter struct {
 	Homes HomeSet
 	Shard Shard
-	// Indexes is ignored if it is empty.
+	// Indexes, if it is empty, stands for all indexes without operation records.
 	Indexes IndexSet
-	// SharedIndex, unless zero, is a global index that matches regardless of the other fields.
+	// SharedIndex, unless zero, is a global index that matches regardless of the other fields, as its operation records do.
 	SharedIndex IndexID
 }
 
 // Matches reports whether f selects key.
 func (f *Filter) Matches(key []byte) bool {
 	index := GetIndexID(key)
-	return index == f.SharedIndex ||
-		f.Homes.Contains(kvkey.GetPartition(key).Home) && (len(f.Indexes) == 0 || f.Indexes[index]) && f.Shard.Contains(key)
+	if f.SharedIndex != 0 && (index == f.SharedIndex || index == f.SharedIndex.GetOperationIndex()) {
+		return true
+	}
+	isSelected := f.Indexes[index] || len(f.Indexes) == 0 && !kvkey.IsOperationRecord(key)
+	return isSelected && f.Homes.Contains(kvkey.GetPartition(key).Home) && f.Shard.Contains(key)
 }
 
 // ReadRequest asks a replica for the result of Log.Read. It waits briefly for the log to pass After.

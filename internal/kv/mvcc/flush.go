@@ -183,7 +183,7 @@ func (t *Table) writeNetChanges(
 			row.prefetchVersions()
 		}
 		for _, row := range chunk {
-			if last := row.findLastVersion(through); last != 0 {
+			if last := row.findLastVersion(through); last != 0 && !kvkey.IsOperationRecord(viewAsBytes(row.key)) {
 				changes = append(changes, row.getNetChange(last, &scratch))
 			}
 		}

@@ -266,6 +266,9 @@ func (o *overlay) isWhollyRewritten() bool {
 
 func (t *Table) applyChunk(id chunkID, chunk []byte, batch *storage.Batch) (err error) {
 	o, index := id.overlay, id.index
+	if kvkey.IsOperationRecord(o.span.Start) {
+		return nil
+	}
 	reader, buffer := protocol.ChunkReader{Rest: chunk, Key: make([]byte, 0, 64)}, make([]byte, 0, 1<<10)
 	hasChange := reader.Next()
 	write := func(stored kvrow.Row) {

@@ -198,6 +198,7 @@ func (b *writeBuffer) mergePage(page protocol.Page, cursor *protocol.Cursor, pos
 // Put implements kv.Txn.
 func (t *transaction) Put(key []byte, row kvrow.Row, changed kvrow.ColumnSet) error {
 	switch {
+	case kvkey.IsOperationRecord(key): // The write of its row is subject to the limits.
 	case len(key) > kv.MaxKeyBytes:
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"index key of %d bytes exceeds the maximum of %d", len(key), kv.MaxKeyBytes)

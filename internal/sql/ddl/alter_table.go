@@ -176,10 +176,13 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 		pg_query.AlterTableType_AT_SetCompression:
 		// These tune PostgreSQL's storage and planner, and change no result.
 		getColumn()
-	case pg_query.AlterTableType_AT_SetLogged, pg_query.AlterTableType_AT_SetUnLogged,
-		pg_query.AlterTableType_AT_ClusterOn,
-		pg_query.AlterTableType_AT_DropCluster, pg_query.AlterTableType_AT_DropOids:
+	case pg_query.AlterTableType_AT_ClusterOn, pg_query.AlterTableType_AT_DropCluster, pg_query.AlterTableType_AT_DropOids:
 		// Likewise.
+	case pg_query.AlterTableType_AT_SetLogged, pg_query.AlterTableType_AT_SetUnLogged:
+		// As in PostgreSQL 15, this leaves a partitioned table as it is.
+		if b.table.PartitionKey == nil {
+			b.setUnlogged(b.table, command.Subtype == pg_query.AlterTableType_AT_SetUnLogged)
+		}
 	case pg_query.AlterTableType_AT_EnableRowSecurity, pg_query.AlterTableType_AT_DisableRowSecurity:
 		b.table.RowSecurity.IsEnabled = command.Subtype == pg_query.AlterTableType_AT_EnableRowSecurity
 	case pg_query.AlterTableType_AT_ForceRowSecurity, pg_query.AlterTableType_AT_NoForceRowSecurity:

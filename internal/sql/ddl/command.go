@@ -84,6 +84,9 @@ func (c *Command) start(ctx context.Context, txn kv.Txn) *statement {
 		// This precedes the writes below, because txn commits after errProbeTimeout.
 		needsJob = s.IsImplicit && work.isOnline && pgerror.Must(c.probeRows(ctx, work.source))
 	}
+	if !needsJob {
+		s.recordCatalogChange()
+	}
 	s.createSerialRecords()
 	defer s.forbidWrites(s.editor.ListChanged())()
 	if s.runQuery != nil {

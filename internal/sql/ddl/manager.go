@@ -87,6 +87,8 @@ type Request struct {
 	ParameterTypes []types.Type
 	// IsImplicit marks the only statement of an implicit transaction.
 	IsImplicit bool
+	// CommittedCatalog is nil unless the transaction has earlier schema changes, which it lacks.
+	CommittedCatalog *schema.Catalog
 	// Pending, unless nil, receives the change, which is then not saved.
 	Pending     *Pending
 	LockTimeout time.Duration

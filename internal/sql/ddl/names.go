@@ -154,7 +154,9 @@ func (s *statement) startRelation(name *pg_query.RangeVar, kind schema.Kind, ifN
 	if s.skipOn(ifNotExists, duplicateCodes, func() { s.requireUnusedName(namespace.OID, name.Relname) }) {
 		return nil
 	}
-	return s.newRelation(namespace.OID, name.Relname, kind, s.user)
+	created := s.newRelation(namespace.OID, name.Relname, kind, s.user)
+	s.setUnlogged(created, name.Relpersistence == "u")
+	return created
 }
 
 func (s *statement) newRelation(namespace schema.OID, name string, kind schema.Kind, owner schema.OID) *schema.Table {

@@ -360,7 +360,7 @@ func (s *statement) checkPublishedPartitions() {
 			continue
 		}
 		for _, relation := range s.editor.ListTables(publication.Database) {
-			_, isPublished := publication.FindEntry(relation)
+			_, isPublished := publication.FindEntry(s.editor.Catalog, relation)
 			rejectIf(isPublished && relation.PartitionBound != nil && relation.FindPublicationEntry(publication.OID) < 0,
 				"publish_via_partition_root with a partitioned table")
 		}

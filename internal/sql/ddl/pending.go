@@ -162,6 +162,7 @@ func (c *Command) startPending(ctx context.Context, txn kv.Txn, p *Pending) *sta
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
 	c.manager.requireLatestCatalog(ctx, p.base)
 	s.ensurePartitions()
+	s.recordCatalogChange()
 	s.createSerialRecords()
 	defer s.forbidWrites(s.editor.ListChanged())()
 	if s.runQuery != nil {

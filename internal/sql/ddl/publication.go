@@ -8,6 +8,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -284,6 +285,16 @@ func (b *tableBuilder) dropEntriesOnColumn(id kvrow.ColumnID, d *dropper) {
 		d.requireCascade("publication of table " + b.table.Name + " in publication " + b.editor.GetDescriptor(entry.Publication).GetObject().Name)
 		removePublicationEntry(b.table, entry.Publication)
 	}
+}
+
+// setUnlogged has no effect before cluster version 6, as in the release that stored no such mark.
+func (s *statement) setUnlogged(target *schema.Table, isUnlogged bool) {
+	if s.Context.Txn.GetClusterVersion() < clusterversion.Version6 || target.Kind != schema.TableKind || target.IsTemporary() {
+		return
+	} else if isUnlogged && len(target.Publications) > 0 {
+		fail(pgerrcode.ObjectNotInPrerequisiteState, `cannot change table "%s" to unlogged because it is part of a publication`, target.Name)
+	}
+	target.IsUnlogged = isUnlogged
 }
 
 // checkPublicationOwner keeps a role from getting, by OWNER TO, what only a superuser may create.

@@ -72,6 +72,9 @@ type batch struct {
 	rebuildMemory    rebuildMemory
 	// isBackfill is set while a schema change passes existing rows to write.
 	isBackfill bool
+	// recordsOperations is the result of needsOperationRecords. recordedKey is the buffer of completeRecord.
+	recordsOperations bool
+	recordedKey       []byte
 }
 
 // uniqueEntry is what the batch knows or assumes about a key of a unique index.
@@ -103,6 +106,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.reset()
 		b.writtenRows.reset()
 		b.events, b.hasExplicitSerialKey = w.group.getQueue(s), false
+		b.recordsOperations = b.needsOperationRecords()
 		if w.rebuild != nil {
 			// A rewrite makes updates lock that are otherwise concurrent.
 			s.Txn.ExemptFromBudget()
@@ -379,7 +383,12 @@ func (b *batch) flush() error {
 		key, value := buffer[:write.keyLength], buffer[write.keyLength:][:write.valueLength]
 		if buffer = buffer[len(key)+len(value):]; write.isCancelled {
 			continue
-		} else if len(value) == 0 {
+		} else if b.recordsOperations && kvkey.IsOperationRecord(key) {
+			if value, err = b.completeRecord(key, value); err != nil {
+				break
+			}
+		}
+		if len(value) == 0 {
 			err = b.state.Txn.Delete(key)
 		} else {
 			err = b.state.Txn.Put(key, value, write.changed)

@@ -16,6 +16,27 @@ var eventsOnDelete = map[schema.Action]schema.Privileges{
 	schema.Cascade: schema.Delete, schema.SetNull: schema.Update, schema.SetDefault: schema.Update,
 }
 
+func (w *writer) compilePublications(catalog *schema.Catalog) {
+	if w.isPublished = catalog.IsPublished(w.table); w.isPublished {
+		w.identityErrors.update = checkReplicaIdentity(catalog, w.table, schema.Update)
+		w.identityErrors.deletion = checkReplicaIdentity(catalog, w.table, schema.Delete)
+	}
+}
+
+// checkRowIdentity covers every way in which a row can change. A statement that names the table has failed before.
+func (w *writer) checkRowIdentity(change *rowChange) error {
+	err := w.identityErrors.update
+	if change.oldRow == nil {
+		return nil
+	} else if change.newRow == nil {
+		err = w.identityErrors.deletion
+	}
+	if shared, hasCode := err.(*pgerror.Error); hasCode {
+		return new(*shared)
+	}
+	return err
+}
+
 // checkReplicaIdentity refuses an update or a deletion that the consumer of a publication could not apply.
 func checkReplicaIdentity(catalog *schema.Catalog, target *schema.Table, event schema.Privileges) error {
 	operation, verb, noun := schema.PublishesUpdate, "update", "updates"
@@ -23,7 +44,7 @@ func checkReplicaIdentity(catalog *schema.Catalog, target *schema.Table, event s
 		operation, verb, noun = schema.PublishesDelete, "delete from", "deletes"
 	}
 	for _, publication := range catalog.ListPublications(catalog.GetNamespace(target.Namespace).Database) {
-		entry, isPublished := publication.FindEntry(target)
+		entry, isPublished := publication.FindEntry(catalog, target)
 		if !isPublished || entry.Operations&operation == 0 {
 			continue
 		}

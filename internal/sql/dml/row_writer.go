@@ -119,6 +119,14 @@ func (w *rowWriter) writeCompleted(change rowChange) (err error) {
 			return err
 		}
 	}
+	if w.isPublished && !w.isBackfill {
+		if err := w.checkRowIdentity(&change); err != nil {
+			return err
+		}
+	}
+	if w.recordsOperations {
+		w.recordOperation(&change)
+	}
 	if w.rebuild != nil {
 		if err := w.rebuildRow(&change); err != nil {
 			return err

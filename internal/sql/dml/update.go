@@ -142,7 +142,7 @@ func (m *modification) Advance(s *exec.State, emit func() error) (rowCount int64
 
 // updateByKey returns isDone = false, having changed nothing, if the planned source has to find the rows.
 func (m *modification) updateByKey(run *modificationRun, emit func() error) (rowCount int64, isDone bool, err error) {
-	if m.escrow == nil {
+	if m.escrow == nil || !run.allowsEscrow() {
 		return 0, false, nil
 	}
 	before := run.writtenCount

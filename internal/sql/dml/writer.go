@@ -30,7 +30,10 @@ type writer struct {
 	rowIDOrdinal  int
 	mutationCount int
 	// tracksRows is set if the statement may reach a row that it has already written.
-	tracksRows bool
+	tracksRows  bool
+	isPublished bool
+	// identityErrors has the result of checkReplicaIdentity for updates and for deletions, if isPublished is set.
+	identityErrors struct{ update, deletion error }
 	// isActionTarget is set if a referential action may change the table.
 	isActionTarget bool
 	// writesNewRows is set unless all mutations and actions of the table are deletes.
@@ -76,6 +79,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 	if primary := target.PrimaryIndex(); primary.Hidden {
 		w.rowIDOrdinal = target.GetOrdinal(primary.Columns[0].Column)
 	}
+	w.compilePublications(scope.Environment.Catalog)
 	w.compileForeignKeys(scope.Environment)
 	if err := w.compileParentRegion(scope); err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ type DecoderConfig struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// Output receives each message of the plugin, which it must not retain.
 	Output func(position LSN, transactionID uint32, message []byte) error
+	// KeepAlive, unless nil, is called at intervals while a large transaction is being sorted.
+	KeepAlive func() error
 }
 
 // Decoder turns the changes of a slot into transactions. It follows the catalog through the same stream, in which the
@@ -72,7 +74,7 @@ func (h *Hold) NewDecoder(ctx context.Context, config DecoderConfig) (_ *Decoder
 	defer func() { err = h.convertGap(ctx, err) }()
 	defer pgerror.RecoverRaised(&err)
 	d := &Decoder{DecoderConfig: config, hold: h, slot: h.slot}
-	d.txn.decoder, d.txn.describedRelations = d, map[schema.OID]describedRelation{}
+	d.txn.initialize(d)
 	if config.Through == 0 {
 		d.Through = hlc.MaxTimestamp
 	}
@@ -89,7 +91,7 @@ func (h *Hold) NewDecoder(ctx context.Context, config DecoderConfig) (_ *Decoder
 	pgerror.Raise(d.undoSchemaChanges(ctx))
 	d.catalogAt = d.position
 	d.loadRelations()
-	d.openStream(d.position, nil)
+	d.openStream(d.position, changelog.IndexSet{})
 	return d, nil
 }
 
@@ -146,23 +148,22 @@ func (d *Decoder) decodeCatalog() *schema.Catalog {
 
 // loadRelations takes a publication that does not exist yet, or not for a while, for an empty one.
 func (d *Decoder) loadRelations() {
-	publications, missing := d.plugin.listPublications(d.decodeCatalog(), d.slot.Database)
+	_, missing := d.plugin.listPublications(d.decodeCatalog(), d.slot.Database)
 	if missing != "" && d.catalogAt > d.checkedAt {
 		pgerror.Raise(newMissingPublicationError(missing))
 	}
-	d.relations = listRelations(d.catalog, d.slot.Database, publications)
+	d.relations = d.listRelations(d.catalog)
 }
 
-// openStream selects the indexes of the relations and of previous.
-func (d *Decoder) openStream(after hlc.Timestamp, previous relationSet) {
+// openStream selects indexes and those of the relations, with their operation records.
+func (d *Decoder) openStream(after hlc.Timestamp, indexes changelog.IndexSet) {
 	if d.stream != nil {
 		d.stream.Close()
 	}
 	d.streamed = changelog.IndexSet{descriptorIndex: true}
-	for _, relations := range []relationSet{d.relations, previous} {
-		for index := range relations {
-			d.streamed[index] = true
-		}
+	d.relations.addIndexesTo(indexes)
+	for index := range indexes {
+		d.streamed[index], d.streamed[index.GetOperationIndex()] = true, true
 	}
 	d.changes, d.resolved = nil, after
 	d.stream = d.hold.node.Feeds.Open(feed.Options{
@@ -220,11 +221,16 @@ func (d *Decoder) DecodeNext(ctx context.Context) (err error) {
 func (d *Decoder) decodeFirstChange() {
 	change := &d.changes[0]
 	switch index := changelog.GetIndexID(change.Key); {
+	case index == descriptorIndex.GetOperationIndex():
+		if change.Timestamp > d.catalogAt {
+			d.txn.catalogs.changes = pgerror.Must(schema.AppendCatalogRecord(d.txn.catalogs.changes, change.Key, change.New))
+			d.hasNewDescriptors = true
+		}
 	case index != descriptorIndex && d.hasNewDescriptors:
 		d.applySchemaChange()
 		return
 	case index != descriptorIndex:
-		d.txn.addChange(index, change)
+		d.txn.addChange(change)
 	case change.Timestamp > d.catalogAt:
 		d.descriptors[string(change.Key)], d.hasNewDescriptors = slices.Clone(change.New), true
 	}
@@ -233,13 +239,21 @@ func (d *Decoder) decodeFirstChange() {
 
 // applySchemaChange precedes the rows of the current transaction. It reads that again if the stream omits some.
 func (d *Decoder) applySchemaChange() {
-	previous := d.relations
+	previous, previousCatalog, indexes := d.relations, d.catalog, changelog.IndexSet{}
 	d.catalogAt, d.hasNewDescriptors = d.txn.timestamp, false
 	d.loadRelations()
-	d.txn.addStorageChanges(previous)
-	for index := range d.relations {
+	if history := &d.txn.catalogs; len(history.changes) > 0 {
+		indexes = history.start(d, previousCatalog, previous)
+		d.txn.net.addStorageChanges(previous, history.selectRelations(d.relations, false), history.relations)
+	} else {
+		history.relations = d.relations
+		previous.addIndexesTo(indexes)
+		d.txn.net.addStorageChanges(previous, d.relations, nil)
+	}
+	d.relations.addIndexesTo(indexes)
+	for index := range indexes {
 		if !d.streamed[index] {
-			d.openStream(d.txn.timestamp-1, previous)
+			d.openStream(d.txn.timestamp-1, indexes)
 			return
 		}
 	}

@@ -52,13 +52,20 @@ func getIndexID(published *schema.Table) changelog.IndexID {
 	return changelog.NewIndexID(published.PrimaryIndex().Keyspace, published.PrimaryIndex().StorageID)
 }
 
-// listRelations returns the tables of database that publications have.
-func listRelations(catalog *schema.Catalog, database schema.OID, publications []*schema.Publication) relationSet {
+func (s relationSet) addIndexesTo(indexes changelog.IndexSet) {
+	for index := range s {
+		indexes[index] = true
+	}
+}
+
+// listRelations returns the tables that the requested publications have in catalog.
+func (d *Decoder) listRelations(catalog *schema.Catalog) relationSet {
 	relations := relationSet{}
-	for _, candidate := range catalog.ListTables(database) {
+	publications, _ := d.plugin.listPublications(catalog, d.slot.Database)
+	for _, candidate := range catalog.ListTables(d.slot.Database) {
 		r := &relation{catalog: catalog, table: candidate}
 		for _, publication := range publications {
-			if entry, isPublished := publication.FindEntry(candidate); isPublished {
+			if entry, isPublished := publication.FindEntry(catalog, candidate); isPublished {
 				r.entries, r.operations = append(r.entries, entry), r.operations|publication.Operations
 			}
 		}

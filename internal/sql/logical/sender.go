@@ -63,7 +63,7 @@ var errClientDone = errors.New("logical: the client has ended the stream")
 // client that sends nothing for timeout, unless that is zero.
 func (h *Hold) Send(ctx context.Context, connection Connection, config DecoderConfig, timeout time.Duration) (err error) {
 	s := &sender{hold: h, connection: connection, timeout: timeout, sendTime: time.Now()}
-	config.Output = s.writeData
+	config.Output, config.KeepAlive = s.writeData, s.flushMessages
 	if s.decoder, err = h.NewDecoder(ctx, config); err != nil {
 		return err
 	}

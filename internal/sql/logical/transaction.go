@@ -3,49 +3,42 @@ package logical
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/changelog"
-	"regionsql/internal/kvrow"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
-const (
-	// The messages before a commit have increasing positions from changeLSNOffset below it, up to half of that. Clients
-	// that confirm a message's position plus its length then stay below the commit.
-	changeLSNOffset = 1 << 22
-	// maxKeyUpdateBytes bounds the updates of unique keys that a transaction examines. It splits all further ones.
-	maxKeyUpdateBytes = 8 << 20
-)
+// The messages before a commit have increasing positions from changeLSNOffset below it, up to half of that. Clients
+// that confirm a message's position plus its length then stay below the commit.
+const changeLSNOffset = 1 << 22
 
-// transaction orders the net changes of one commit so that a consumer with the same unique indexes can apply them one
-// by one: truncations, deletions, updates, insertions. An update whose old key another update takes becomes a deletion
-// and an insertion. Its methods raise their errors.
+// The groups of transaction.ordered. Net changes precede the recorded operations, as an escrow update does in its row.
+var deletionPhase, updatePhase, insertionPhase, recordedPhase = []byte{0}, []byte{1}, []byte{2}, []byte{3}
+
+// transaction turns the changes of one commit into messages. It joins the operation records of each key with that key's
+// net change, which has the first and the last row, and sends the operations in the order of their numbers. What no
+// record explains is left to netChanges. Its methods raise their errors.
 type transaction struct {
 	decoder *Decoder
 	// timestamp is zero between transactions.
 	timestamp hlc.Timestamp
 	// messageCount counts the messages so far, of which the first is BEGIN.
 	messageCount int
-	message      []byte
+	message, key []byte
 	// describedRelations has the last description that the consumer has received of each table.
 	describedRelations map[schema.OID]describedRelation
 
-	updates, insertions spool
-	// keyUpdates holds the updates that change a unique key, unless they have exceeded maxKeyUpdateBytes.
-	keyUpdates     []keyUpdate
-	keyUpdateBytes int
-	// rewritten marks the storage to which this commit has copied its table, besides other changes. replaced has the
-	// previous storage of those tables.
-	rewritten changelog.IndexSet
-	replaced  relationSet
-	// copied marks the storage to which this commit has done nothing but copy its table.
-	copied changelog.IndexSet
+	rows rowSpool
+	// byKey has the net changes and the records, grouped by the key of their row. ordered has what commit sends.
+	byKey, ordered entrySorter
+	net            netChanges
+	catalogs       catalogHistory
 }
 
 type describedRelation struct {
@@ -53,18 +46,20 @@ type describedRelation struct {
 	messages [][]byte
 }
 
-type keyUpdate struct {
-	relation *relation
-	change   feed.Change
-	// oldKeys and newKeys identify the entries of unique indexes that the update removes and adds.
-	oldKeys, newKeys []string
+func (t *transaction) initialize(d *Decoder) {
+	t.decoder, t.describedRelations, t.rows.createFile = d, map[schema.OID]describedRelation{}, d.CreateTemporaryFile
+	t.net.txn = t
+	for _, sorter := range []*entrySorter{&t.byKey, &t.ordered, &t.net.uniqueKeys} {
+		sorter.keys.CreateFile, sorter.keepAlive = d.CreateTemporaryFile, d.KeepAlive
+	}
 }
 
 func (t *transaction) reset(timestamp hlc.Timestamp) {
-	t.timestamp, t.messageCount, t.keyUpdates, t.keyUpdateBytes = timestamp, 0, nil, 0
-	t.rewritten, t.replaced, t.copied = nil, nil, nil
-	t.updates.reset()
-	t.insertions.reset()
+	t.timestamp, t.messageCount, t.catalogs = timestamp, 0, catalogHistory{relations: t.decoder.relations}
+	t.rows.reset()
+	t.byKey.keys.Reset()
+	t.ordered.keys.Reset()
+	t.net.reset(t.decoder.relations)
 }
 
 func (t *transaction) sendMessage(message []byte) {
@@ -95,185 +90,149 @@ func (t *transaction) describeRelation(r *relation) {
 	}
 }
 
-// addStorageChanges handles the tables to which this commit has given new storage.
-func (t *transaction) addStorageChanges(previous relationSet) {
-	previousByOID := map[schema.OID]*relation{}
-	for _, r := range previous {
-		previousByOID[r.table.OID] = r
+// sendTruncation sends one message for those of relations that publish truncations.
+func (t *transaction) sendTruncation(relations []*relation, flags schema.Truncation) {
+	relations = slices.DeleteFunc(relations, func(r *relation) bool { return r.operations&schema.PublishesTruncate == 0 })
+	if len(relations) == 0 {
+		return
 	}
-	t.rewritten, t.replaced, t.copied = changelog.IndexSet{}, relationSet{}, changelog.IndexSet{}
-	var truncated []*relation
-	for index, r := range t.decoder.relations {
-		old := previousByOID[r.table.OID]
-		if old == nil || getIndexID(old.table) == index {
-			continue
-		}
+	slices.SortFunc(relations, func(a, b *relation) int { return cmp.Compare(a.table.OID, b.table.OID) })
+	for _, r := range relations {
 		r.compile(t.decoder)
-		isTruncated := r.table.LastTruncation != old.table.LastTruncation
-		switch {
-		case !isTruncated && r.table.CopiedStorageID == r.table.PrimaryIndex().StorageID:
-			t.copied[index] = true
-		case !isTruncated && r.table.FindIdentityIndex() == r.table.PrimaryIndex() && r.canSplitUpdates() && r.hasLosslessKey():
-			t.rewritten[index], t.replaced[getIndexID(old.table)] = true, old
-		case r.operations&schema.PublishesTruncate != 0:
-			truncated = append(truncated, r)
-		}
+		t.describeRelation(r)
 	}
-	if len(truncated) == 0 {
-		return
-	}
-	slices.SortFunc(truncated, func(a, b *relation) int { return cmp.Compare(a.table.OID, b.table.OID) })
-	var flags schema.Truncation
-	for _, r := range truncated {
-		if t.describeRelation(r); r.table.LastTruncation != previousByOID[r.table.OID].table.LastTruncation {
-			flags = r.table.LastTruncation
-		}
-	}
-	t.sendMessage(t.decoder.plugin.appendTruncate(nil, truncated, flags))
+	t.sendMessage(t.decoder.plugin.appendTruncate(nil, relations, flags))
 }
 
-func (t *transaction) addChange(index changelog.IndexID, change *feed.Change) {
-	r, isReplaced := t.decoder.relations[index], t.replaced[index] != nil
-	if isReplaced {
-		r = t.replaced[index]
-	}
-	if r == nil || t.copied[index] || r.isSerialKey(change.Key) {
-		return
-	}
-	r.compile(t.decoder)
-	oldRow, newRow := r.decodeRow(change.Key, change.Old, r.oldRow), r.decodeRow(change.Key, change.New, r.newRow)
-	switch {
-	case isReplaced && newRow != nil: // The new storage has the row.
-	case t.rewritten[index]:
-		// The copy cannot be told from the transaction's other changes, so the row is replaced if the consumer has it.
-		if newRow == nil {
-			t.sendDeletion(r, r.decodeRow(change.Key, kvrow.NewRow(nil), r.oldRow))
-		} else if t.sendDeletion(r, newRow); r.publishesRow(schema.PublishesInsert, newRow) {
-			t.queueInsertion(r, newRow)
-		}
+// sendRowChange sends an insertion if oldRow is nil, a deletion if newRow is nil, and nothing if both are.
+func (t *transaction) sendRowChange(r *relation, oldRow, newRow []types.Value) {
+	switch plugin := t.decoder.plugin; {
 	case oldRow == nil && newRow == nil:
+		return
 	case oldRow == nil:
-		if r.publishesRow(schema.PublishesInsert, newRow) {
-			t.queueInsertion(r, newRow)
-		}
+		t.message = plugin.appendInsert(t.message[:0], r, newRow)
 	case newRow == nil:
-		if r.publishesRow(schema.PublishesDelete, oldRow) {
-			t.sendDeletion(r, oldRow)
-		}
+		t.message = plugin.appendDelete(t.message[:0], r, oldRow)
 	default:
-		t.addUpdate(r, change, oldRow, newRow)
+		t.message = plugin.appendUpdate(t.message[:0], r, oldRow, newRow)
 	}
-}
-
-func (t *transaction) sendDeletion(r *relation, oldRow []types.Value) {
 	t.describeRelation(r)
-	t.message = t.decoder.plugin.appendDelete(t.message[:0], r, oldRow)
 	t.sendMessage(t.message)
 }
 
-func (t *transaction) queueInsertion(r *relation, newRow []types.Value) {
-	t.message = t.decoder.plugin.appendInsert(t.message[:0], r, newRow)
-	t.insertions.addMessage(t.decoder, r, t.message)
+// addChange takes the net change of a row, or an operation record.
+func (t *transaction) addChange(change *feed.Change) {
+	if !kvkey.IsOperationRecord(change.Key) {
+		if change.Old != nil || change.New != nil || t.net.ignoresRecords(change.Key) {
+			t.byKey.addEntry(change.Key, entry{oldRow: t.rows.addRow(change.Old), newRow: t.rows.addRow(change.New)})
+		}
+		return
+	}
+	var record entry
+	if t.key, record.number, record.operation = kvkey.ParseOperationKey(t.key, change.Key); !t.net.ignoresRecords(t.key) {
+		record.oldRow = t.rows.addRow(change.New)
+		t.byKey.addEntry(t.key, record)
+	}
 }
 
-func (t *transaction) queueUpdate(r *relation, oldRow, newRow []types.Value) {
-	t.message = t.decoder.plugin.appendUpdate(t.message[:0], r, oldRow, newRow)
-	t.updates.addMessage(t.decoder, r, t.message)
-}
-
-func (t *transaction) addUpdate(r *relation, change *feed.Change, oldRow, newRow []types.Value) {
-	hadRow, hasRow := r.publishesRow(schema.PublishesUpdate, oldRow), r.publishesRow(schema.PublishesUpdate, newRow)
-	switch {
-	case !hadRow && !hasRow, r.isInvisible(change):
-	case !hadRow:
-		t.queueInsertion(r, newRow)
-	case !hasRow:
-		t.sendDeletion(r, oldRow)
-	default:
-		if !t.maybeAddKeyUpdate(r, change, oldRow, newRow) {
-			t.queueUpdate(r, oldRow, newRow)
+// joinRecords moves the entries of byKey to ordered, with the rows before and after each.
+func (t *transaction) joinRecords() {
+	// net is the net change of the current key, and previous the entry of that key which waits for its new row.
+	var net, previous entry
+	finishEntry := func(newRow rowReference) {
+		if previous.newRow = newRow; previous.operation == 0 {
+			t.net.addChange(previous)
+		} else if previous.operation != kvkey.Backfill {
+			t.ordered.addEntry(recordedPhase, previous)
 		}
 	}
+	t.byKey.drainEntries(func(key []byte, e entry) {
+		if e.key = key; !bytes.Equal(key, net.key) {
+			if net.key != nil {
+				finishEntry(net.newRow)
+			}
+			if net = (entry{key: key}); e.operation == 0 {
+				net.oldRow, net.newRow = e.oldRow, e.newRow
+			}
+			previous = net
+		}
+		switch {
+		case e.operation == kvkey.IdenticalUpdate:
+			e.newRow = e.oldRow
+			t.ordered.addEntry(recordedPhase, e)
+		case e.operation != 0:
+			if e.operation.HasOldRow() && !e.oldRow.isPresent() {
+				e.oldRow = net.oldRow
+			}
+			finishEntry(e.oldRow)
+			previous = e
+		}
+	})
+	if net.key != nil {
+		finishEntry(net.newRow)
+	}
 }
 
-// isInvisible reports whether an update changes at most hidden and dropped columns, as a schema change does.
-func (r *relation) isInvisible(change *feed.Change) bool {
-	isVisible := func(id kvrow.ColumnID) bool {
-		column := r.table.GetColumn(id)
-		return column != nil && !column.Hidden
+// decodeRows returns the rows of an operation on r, or nil for each that is absent or that no publication has.
+func (t *transaction) decodeRows(r *relation, oldEntry, newEntry entry) (oldRow, newRow []types.Value) {
+	r.compile(t.decoder)
+	operation := schema.PublishesUpdate
+	if oldEntry.operation == kvkey.Insertion {
+		operation = schema.PublishesInsert
+	} else if oldEntry.operation == kvkey.Deletion {
+		operation = schema.PublishesDelete
 	}
-	return bytes.Equal(change.Old.RetainColumns(isVisible), change.New.RetainColumns(isVisible))
+	decodeRow := func(key []byte, reference rowReference, row []types.Value) []types.Value {
+		if row = r.decodeRow(key, t.rows.readRow(reference), row); row == nil || !r.publishesRow(operation, row) {
+			return nil
+		}
+		return row
+	}
+	return decodeRow(oldEntry.key, oldEntry.oldRow, r.oldRow), decodeRow(newEntry.key, newEntry.newRow, r.newRow)
 }
 
-func (t *transaction) maybeAddKeyUpdate(r *relation, change *feed.Change, oldRow, newRow []types.Value) bool {
-	if len(r.uniqueKeys) == 0 || !r.canSplitUpdates() {
-		return false
+// sendOperation gets the same entry twice, except for an update that changes the key. An update with only one row in the
+// slot or in the row filter becomes a deletion or an insertion.
+func (t *transaction) sendOperation(relations relationSet, oldEntry, newEntry entry) {
+	if r := relations[changelog.GetIndexID(oldEntry.key)]; r != nil {
+		oldRow, newRow := t.decodeRows(r, oldEntry, newEntry)
+		t.sendRowChange(r, oldRow, newRow)
 	}
-	update := keyUpdate{relation: r}
-	for number, key := range r.uniqueKeys {
-		if differsIn(oldRow, newRow, key.ordinals) {
-			update.oldKeys = appendEntryKey(update.oldKeys, r, number, oldRow)
-			update.newKeys = appendEntryKey(update.newKeys, r, number, newRow)
-		}
-	}
-	if update.oldKeys == nil && update.newKeys == nil {
-		return false
-	}
-	const overheadBytes = 200
-	if t.keyUpdateBytes += len(change.Key) + len(change.Old) + len(change.New) + overheadBytes; t.keyUpdateBytes > maxKeyUpdateBytes {
-		t.sendDeletion(r, oldRow)
-		t.queueInsertion(r, newRow)
-		return true
-	}
-	update.change = feed.Change{Key: bytes.Clone(change.Key), Old: bytes.Clone(change.Old), New: bytes.Clone(change.New)}
-	t.keyUpdates = append(t.keyUpdates, update)
-	return true
 }
 
-// appendEntryKey appends a value that is equal for all rows which may collide in a unique index, if there can be any.
-func appendEntryKey(keys []string, r *relation, number int, row []types.Value) []string {
-	key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, r.table.OID), uint32(number))
-	for _, ordinal := range r.uniqueKeys[number].keyOrdinals {
-		if row[ordinal].IsNull() && !r.uniqueKeys[number].areNullsEqual {
-			return keys
-		}
-		key = types.AppendKey(key, row[ordinal], types.KeyOrder{})
+func (t *transaction) sendOrderedEntries() {
+	// source is an UpdateSource that waits for its UpdateTarget.
+	var source entry
+	sendRecorded := func(oldEntry, newEntry entry) {
+		t.sendOperation(t.catalogs.advance(t, oldEntry.number), oldEntry, newEntry)
+		source = entry{}
 	}
-	return append(keys, string(key))
-}
-
-func (t *transaction) resolveKeyUpdates() {
-	takerCounts := map[string]int{}
-	for _, update := range t.keyUpdates {
-		for _, key := range update.newKeys {
-			takerCounts[key]++
+	t.ordered.drainEntries(func(phase []byte, e entry) {
+		if source.key != nil && source.number != e.number {
+			sendRecorded(source, source)
 		}
-	}
-	for _, update := range t.keyUpdates {
-		r, change := update.relation, &update.change
-		oldRow, newRow := r.decodeRow(change.Key, change.Old, r.oldRow), r.decodeRow(change.Key, change.New, r.newRow)
-		if slices.ContainsFunc(update.oldKeys, func(key string) bool {
-			return takerCounts[key] > 1 || takerCounts[key] == 1 && !slices.Contains(update.newKeys, key)
-		}) {
-			t.sendDeletion(r, oldRow)
-			t.queueInsertion(r, newRow)
-		} else {
-			t.queueUpdate(r, oldRow, newRow)
+		switch {
+		case !bytes.Equal(phase, recordedPhase):
+			t.net.sendEntry(e)
+		case e.operation == kvkey.UpdateSource:
+			source = e
+		case source.key != nil:
+			sendRecorded(source, e)
+		default:
+			sendRecorded(e, e)
 		}
+	})
+	if source.key != nil {
+		sendRecorded(source, source)
 	}
+	t.catalogs.advance(t, lastOperationNumber)
 }
 
 // commit sends nothing for a transaction without a published change.
 func (t *transaction) commit() {
-	if len(t.keyUpdates) > 0 {
-		t.resolveKeyUpdates()
-	}
-	for _, queued := range []*spool{&t.updates, &t.insertions} {
-		queued.visitMessages(func(r *relation, message []byte) {
-			t.describeRelation(r)
-			t.sendMessage(message)
-		})
-	}
+	t.joinRecords()
+	t.net.splitCollidingUpdates()
+	t.sendOrderedEntries()
 	if t.messageCount > 0 {
 		t.message = t.decoder.plugin.appendCommit(t.message[:0], t.timestamp)
 		pgerror.Raise(t.decoder.Output(GetEndLSN(t.timestamp), GetTransactionID(t.timestamp), t.message))

@@ -34,7 +34,7 @@ func listPublicationTables(c *builtin.Context, arguments []types.Value) (values 
 		return nil, pgerror.New(pgerrcode.UndefinedObject, `publication "%s" does not exist`, arguments[0].Text())
 	}
 	for _, table := range s.listTables() {
-		if entry, isPublished := publication.FindEntry(table); isPublished {
+		if entry, isPublished := publication.FindEntry(s.Catalog, table); isPublished {
 			values = append(values, toValue(table.OID), getColumnList(entry), nullIfEmpty(entry.Filter))
 		}
 	}
@@ -69,7 +69,7 @@ func addPublicationEntries(s *rowSet) {
 func addPublicationTables(s *rowSet) {
 	for _, publication := range s.Catalog.ListPublications(s.Database) {
 		for _, table := range s.listTables() {
-			entry, isPublished := publication.FindEntry(table)
+			entry, isPublished := publication.FindEntry(s.Catalog, table)
 			if !isPublished {
 				continue
 			}

@@ -25,7 +25,7 @@ func addClasses(s *rowSet) {
 		}
 	}
 	for _, table := range tables {
-		indexes, persistence := listVisibleIndexes(table), chooseValue(table.IsTemporary(), "t", "p")
+		indexes, persistence := listVisibleIndexes(table), chooseValue(table.IsTemporary(), "t", chooseValue(table.IsUnlogged, "u", "p"))
 		class := s.add("oid", table.OID, "relpersistence", persistence, "relname", table.Name, "relnamespace", table.Namespace,
 			"relowner", table.Owner, "relkind", table.GetSQLKind(), "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,

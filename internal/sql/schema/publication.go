@@ -50,10 +50,22 @@ func (p *Publication) HasNamespace(namespace OID) bool {
 	return slices.ContainsFunc(p.Namespaces, func(n PublishedNamespace) bool { return n.Namespace == namespace })
 }
 
+// hasNamespaceOf reports whether p has the namespace of table, or of a table of which that is a partition.
+func (p *Publication) hasNamespaceOf(catalog *Catalog, table *Table) bool {
+	for !p.HasNamespace(table.Namespace) {
+		if table.PartitionBound == nil {
+			return false
+		} else if table = catalog.GetTable(table.PartitionBound.Parent); table == nil { // An editor may have removed it.
+			return false
+		}
+	}
+	return true
+}
+
 // FindEntry returns what p publishes of a table of its database.
-func (p *Publication) FindEntry(table *Table) (entry PublicationEntry, isPublished bool) {
+func (p *Publication) FindEntry(catalog *Catalog, table *Table) (entry PublicationEntry, isPublished bool) {
 	index := table.FindPublicationEntry(p.OID)
-	if isWhole := p.HasAllTables || p.HasNamespace(table.Namespace); !table.IsPublishable() || table.PartitionKey != nil || !isWhole && index < 0 {
+	if isWhole := p.HasAllTables || p.hasNamespaceOf(catalog, table); !table.IsPublishable() || table.PartitionKey != nil || !isWhole && index < 0 {
 		return entry, false
 	} else if !isWhole {
 		entry = table.Publications[index]
@@ -160,6 +172,39 @@ func (c *Catalog) ListPublications(database OID) []*Publication {
 	return slices.DeleteFunc(slices.Clone(c.publications), func(p *Publication) bool { return p.Database != database })
 }
 
+// HasPublications reports whether database has one.
+func (c *Catalog) HasPublications(database OID) bool {
+	return slices.ContainsFunc(c.publications, func(p *Publication) bool { return p.Database == database })
+}
+
+// IsPublished reports whether any publication has table.
+func (c *Catalog) IsPublished(table *Table) bool {
+	return slices.ContainsFunc(c.publications, func(p *Publication) bool {
+		_, isPublished := p.FindEntry(c, table)
+		return isPublished && c.GetNamespace(table.Namespace).Database == p.Database
+	})
+}
+
+// listRepublishedTables returns the tables of which the publication oid has other operations than before the edits.
+func (e *Editor) listRepublishedTables(oid OID) (tables []OID) {
+	getOperations := func(catalog *Catalog, tableOID OID) Operations {
+		publication, table := castDescriptor[*Publication](catalog.descriptors[oid]), catalog.GetTable(tableOID)
+		if publication == nil || table == nil {
+			return 0
+		}
+		entry, _ := publication.FindEntry(catalog, table)
+		return entry.Operations
+	}
+	if publication := castDescriptor[*Publication](e.descriptors[oid]); publication != nil {
+		for _, table := range e.ListTables(publication.Database) {
+			if getOperations(e.base, table.OID) != getOperations(e.Catalog, table.OID) {
+				tables = append(tables, table.OID)
+			}
+		}
+	}
+	return tables
+}
+
 // ListSubscriptions returns those of all databases, ordered by OID.
 func (c *Catalog) ListSubscriptions() []*Subscription { return listDescriptors[*Subscription](c, nil) }
 
@@ -193,5 +238,7 @@ func DecodeCatalog(rows map[string]kvrow.Row, previous *Catalog) (*Catalog, erro
 	return catalog, nil
 }
 
-// IsPublishable reports whether t is a permanent table. Change feeds omit all other relations.
-func (t *Table) IsPublishable() bool { return t.GetSQLKind() == TableKind && !t.IsTemporary() }
+// IsPublishable reports whether t is a permanent, logged table. Change feeds omit all other relations.
+func (t *Table) IsPublishable() bool {
+	return t.GetSQLKind() == TableKind && !t.IsTemporary() && !t.IsUnlogged
+}

@@ -66,6 +66,8 @@ type Table struct {
 	// Materialization is set if the relation is a table that stores the result of Query.
 	Materialization Materialization `json:",omitempty" version:"5"`
 	OnCommit        OnCommit        `json:",omitempty" version:"5"`
+	// IsUnlogged only keeps the table out of change feeds.
+	IsUnlogged bool `json:",omitzero" version:"6"`
 	// Change is the online schema change in progress. Readers ignore it.
 	Change *Change `json:",omitempty"`
 	// Publications lists those that name the table.

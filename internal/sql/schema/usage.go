@@ -219,6 +219,7 @@ func (e *Editor) listAffected(changed []OID) []OID {
 	affected := slices.Clone(changed)
 	for _, oid := range changed {
 		affected = append(affected, e.listRivalRoutines(oid)...)
+		affected = append(affected, e.listRepublishedTables(oid)...)
 		if child := e.GetTable(oid); child != nil {
 			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
 			affected = append(affected, e.listNewlyDurablePartitions(child)...)

@@ -33,6 +33,9 @@ func (s *Schema) ExecuteChange(manager *ddl.Manager, request *ddl.Request) (*ddl
 	} else if err := s.savePendingChanges(); err != nil {
 		return nil, err
 	}
+	if s.HasOwnChanges() {
+		request.CommittedCatalog = s.baseCatalog
+	}
 	request.UseQueryTables = func(query *exec.Statement) error { return t.UseTables(ListPlanLocks(s.Catalog, query)) }
 	request.RunWithTableLocks, request.LockTimeout = t.RunWithTableLocks, t.settings.LockTimeout
 	start := t.execution.Txn.Savepoint()

@@ -206,7 +206,7 @@ func (t *Transaction) beginTxn(options kv.TxnOptions) {
 	options.IsInteractive = t.phase == Explicit && !t.isPipelined && !t.client.HasSentCommit(false)
 	t.Schema.used.Reset()
 	t.Schema.hasSavedChanges, t.Schema.pendingChanges = false, ddl.Pending{}
-	t.execution.SerialRecordReads = t.execution.SerialRecordReads[:0]
+	t.execution.SerialRecordReads, t.execution.RecordedTables = t.execution.SerialRecordReads[:0], nil
 	t.execution.Txn = t.store.Begin(options)
 	t.txnCount, t.txnStart = t.txnCount+1, t.execution.Txn.Savepoint()
 	t.countedStats, t.isSnapshotOutdated, t.hasReturnedTimestamp = kv.Stats{}, false, false
