@@ -15,3 +15,7 @@ A statement is retried by the server, and a block gets `40001`.
 **Other places.** Reads without a predicate need only the changed columns, which an import keeps. Runs and purges already counted as changes of every row.
 
 **Test.** `TestS30MoveKeepsTheConflictsOfFilteredScans`, with an update and a deletion. All 16 of its blocks committed without the fix.
+
+**Two further forms,** suspected by the same model, showed on 5dae3ed3 and have the same fix. A read-only block moved its snapshot past the hidden change.
+And a row that was deleted between the start of the move and its first copy needed no earlier change (`TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy`).
+That test passed at first: with one node, a move takes no virtual time.

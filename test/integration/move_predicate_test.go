@@ -2,13 +2,19 @@ package integration
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
 )
+
+const createDoctors = `CREATE TABLE doctors (ward int, doctor int, is_on_call boolean, hours int, PRIMARY KEY (ward, doctor));
+	CREATE TABLE totals (total bigint);
+	INSERT INTO doctors SELECT ward, 0, false, 1000 FROM generate_series(0, 100) ward`
 
 // A row enters and leaves the filter of a scan between two copies, so the target of the move has no version that matches.
 func TestS30MoveKeepsTheConflictsOfFilteredScans(t *testing.T) {
@@ -20,9 +26,7 @@ func TestS30MoveKeepsTheConflictsOfFilteredScans(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
 				writer, holder := cluster.Connect(localNode), cluster.Connect(remoteNode)
-				servertest.Execute(t, writer, `CREATE TABLE doctors (ward int, doctor int, is_on_call boolean, hours int, PRIMARY KEY (ward, doctor));
-					CREATE TABLE totals (total bigint);
-					INSERT INTO doctors SELECT ward, 0, false, 1000 FROM generate_series(0, 100) ward`)
+				servertest.Execute(t, writer, createDoctors)
 				// The reservation delays the hand-over, while the move keeps copying changes.
 				servertest.Execute(t, holder, "BEGIN")
 				servertest.Execute(t, holder, "UPDATE doctors SET hours = hours - 1 WHERE ward = 100 AND doctor = 0 AND hours >= 1")
@@ -30,21 +34,63 @@ func TestS30MoveKeepsTheConflictsOfFilteredScans(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				var scanners []*pgx.Conn
 				for ward := range scannerCount {
-					scanner := cluster.Connect(localNode)
 					servertest.Execute(t, writer, test.enter, ward)
-					servertest.Execute(t, scanner, fmt.Sprintf("BEGIN; SELECT count(*) AS count%d FROM doctors WHERE ward = %[1]d AND is_on_call", ward))
+					scanners = append(scanners, scanWard(t, cluster.Connect(localNode), ward))
 					servertest.Execute(t, writer, test.leave, ward)
-					scanners = append(scanners, scanner)
 				}
 				servertest.Execute(t, holder, "ROLLBACK")
-				const isMoved = "SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'doctors'"
-				for !servertest.QueryValue[bool](t, writer, isMoved, target) {
-					time.Sleep(10 * time.Millisecond)
-				}
-				for ward, scanner := range scanners {
-					expectSQLState(t, scanner, fmt.Sprintf("the scan of ward %d", ward), insertTotal+"; COMMIT", "40001")
-				}
+				waitUntilDoctorsHaveMoved(t, writer, target)
+				expectConflictOfEachScanner(t, scanners)
 			})
 		})
 	}
+}
+
+// The deletions span the whole move, so some lie between its start and the first copy of their row.
+func TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy(t *testing.T) {
+	const scannerCount = 40
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// The round trips make the move last for about half a second.
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, LocalRoundTrip: 20 * time.Millisecond})
+		writer := cluster.Connect(localNode)
+		servertest.Execute(t, writer, createDoctors+"; INSERT INTO doctors SELECT ward, 1, true, 0 FROM generate_series(0, 100) ward")
+		target := servertest.QueryValue[int](t, writer, "SELECT regionsql.move_range('doctors', 0)")
+		scanners := make([]*pgx.Conn, scannerCount)
+		var clients sync.WaitGroup
+		for ward := range scanners {
+			scanner, deleter := cluster.Connect(localNode), cluster.Connect(localNode)
+			scanners[ward] = scanner
+			clients.Go(func() {
+				time.Sleep(time.Duration(ward) * 15 * time.Millisecond)
+				scanWard(t, scanner, ward)
+				servertest.Execute(t, deleter, fmt.Sprintf("DELETE FROM doctors WHERE ward = %d AND doctor = 1", ward))
+			})
+		}
+		clients.Wait()
+		waitUntilDoctorsHaveMoved(t, writer, target)
+		expectConflictOfEachScanner(t, scanners)
+	})
+}
+
+func scanWard(t *testing.T, scanner *pgx.Conn, ward int) *pgx.Conn {
+	servertest.Execute(t, scanner, fmt.Sprintf("BEGIN; SELECT count(*) AS count%d FROM doctors WHERE ward = %[1]d AND is_on_call", ward))
+	return scanner
+}
+
+func waitUntilDoctorsHaveMoved(t *testing.T, connection *pgx.Conn, target int) {
+	const isMoved = "SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'doctors'"
+	for !servertest.QueryValue[bool](t, connection, isMoved, target) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// expectConflictOfEachScanner lets half of them write. The others only read, after a lock that needs a newer snapshot.
+func expectConflictOfEachScanner(t *testing.T, scanners []*pgx.Conn) {
+	var clients sync.WaitGroup
+	for ward, scanner := range scanners {
+		statements := []string{insertTotal + "; COMMIT", fmt.Sprintf("SELECT pg_advisory_xact_lock(%d); TABLE doctors", ward)}[ward%2]
+		clients.Go(func() { expectSQLState(t, scanner, fmt.Sprintf("the scan of ward %d", ward), statements, "40001") })
+	}
+	clients.Wait()
 }

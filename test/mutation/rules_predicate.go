@@ -11,6 +11,7 @@ var predicateMutations = []mutation{
 	{integrationPackage, "TestS30ScanConflictsOnlyWithMatchingRows", "kv/txn/recheck.go",
 		"|| !matches", `|| !matches || read.Predicate != ""`},
 	{integrationPackage, "TestS30MoveKeepsTheConflictsOfFilteredScans", "kv/mvcc/predicate.go", "v.isMoved || ", ""},
+	{integrationPackage, "TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy", "kv/mvcc/predicate.go", "v.isMoved || ", ""},
 	{integrationPackage, "TestS30LockedScanDelaysOnlyMatchingWrites", "kv/lock/scope.go", "include(added)", ""},
 	{integrationPackage, "TestS30LockedScanDelaysOnlyMatchingWrites", "kv/lock/scope.go",
 		"row != nil && row.escrow != nil", "false"},
