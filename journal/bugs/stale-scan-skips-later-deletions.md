@@ -12,3 +12,5 @@ skipped by the request's timestamp again.
 **Fix.** The timestamp of the try is a limit that the fetch keeps (`Fetched.SetSkipLimit`), so it binds every later fetch too, whatever causes it.
 
 **Test.** `TestStaleScanSkipsNoLaterDeletionAfterItsOwnTryOutdatedTheFetch`.
+
+**Why the simulation missed it.** No workload scanned many prefixes of deleted rows. `TestStaleScansOfAQueue` does, and ends 0.4.0 with this assertion on seeds 3 and 9 of the first 12.

@@ -18,4 +18,4 @@ rows into one Pebble batch, which also panics at 4 GiB. Nothing counted the chan
 
 **Cost.** A batch that spills flushes the memtable first. A slot or an archive is lost, instead of the node, if its changes do not fit.
 
-**Tests.** `TestSmallChangesOfWideRowsAreStoredInBoundedParts`, `TestCapturesOfWideRowsAreBoundedAndMatchTheModel`, `TestLargeCaptureWaitsForDiskSpace`. A quarter of the seeds of the model tests of `internal/kv/mvcc` spill every batch.
+**Tests.** `TestSmallChangesOfWideRowsAreStoredInBoundedParts`, `TestCapturesOfWideRowsAreBoundedAndMatchTheModel`, `TestLargeCaptureWaitsForDiskSpace`, `TestDeletionOnAFullDiskInvalidatesItsFeeds`. A quarter of the seeds of the model tests of `internal/kv/mvcc` spill every batch.

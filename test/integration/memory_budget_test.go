@@ -2,6 +2,7 @@ package integration
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -108,5 +109,33 @@ func TestExportedSnapshotsAreLimited(t *testing.T) {
 			t.Errorf("got %v, expected 54000", err)
 		}
 		servertest.Execute(t, connection, fmt.Sprintf(export, 100_000))
+	})
+}
+
+func TestDeletionOnAFullDiskInvalidatesItsFeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := new(sizedFS)
+		disk.freeBytes.Store(1 << 40)
+		disk.totalBytes.Store(1 << 40)
+		cluster := servertest.Start(t, servertest.Options{
+			Regions: []string{"east"}, NodesPerRegion: 1,
+			Configure: func(_ clusterid.NodeID, config *server.Config) { disk.FS, config.FS = config.FS, disk },
+		})
+		connection, service := cluster.Connect(1), cluster.GetServer(1).Feeds()
+		servertest.Execute(t, connection, "CREATE TABLE t AS SELECT repeat('x', 100000) AS body FROM generate_series(1, 200)")
+		time.Sleep(10 * time.Second)
+		start, err := service.Create(t.Context(), feed.Feed{Name: "test"})
+		testutil.RequireNoError(t, err)
+		servertest.Execute(t, connection, "DELETE FROM t")
+		disk.freeBytes.Store(1 << 20)
+		time.Sleep(10 * time.Second)
+		invalid, err := service.Find(t.Context(), "test")
+		if err != nil || !strings.Contains(invalid.InvalidReason, "no space") {
+			t.Errorf("the feed is %+v with the error %v, expected one that is invalid for lack of space", invalid, err)
+		}
+		retainedBytes, _ := service.Host.CountRetainedBytes(start, 0)
+		if unflushedBytes := service.Host.CountUnflushedBytes(); retainedBytes > 0 || unflushedBytes > 10<<10 {
+			t.Errorf("the node retains %d bytes and has %d unflushed ones, expected a flushed deletion", retainedBytes, unflushedBytes)
+		}
 	})
 }
