@@ -2,7 +2,9 @@ package integration
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,5 +128,56 @@ func TestPartitionIsAsDurableAsItsAncestors(t *testing.T) {
 		servertest.Execute(t, operator, "ALTER TABLE payments DETACH PARTITION attached; ALTER TABLE payments RESET (durability)")
 		expectCode("INSERT INTO leaf VALUES (1)", "")
 		expectCode("INSERT INTO attached VALUES (2)", "55000")
+	})
+}
+
+func TestEveryWriteOfARegionDurablePartitionWaits(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{})
+		local, remote := cluster.Connect(1), cluster.Connect(4)
+		servertest.Execute(t, local, `CREATE TABLE orders (id int PRIMARY KEY);
+			CREATE TABLE payments (id int PRIMARY KEY, total int, order_id int REFERENCES orders ON DELETE CASCADE)
+				PARTITION BY RANGE (id) WITH (durability = 'region');
+			CREATE TABLE attached (id int PRIMARY KEY, total int, order_id int);
+			ALTER TABLE payments ATTACH PARTITION attached DEFAULT;
+			CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id);
+			CREATE TABLE plain_events PARTITION OF events FOR VALUES FROM (0) TO (10);
+			CREATE TABLE durable_events PARTITION OF events DEFAULT WITH (durability = 'region');
+			CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO attached VALUES (NEW.id); RETURN NEW; END';
+			CREATE TRIGGER pay AFTER INSERT ON orders FOR EACH ROW WHEN (NEW.id > 100) EXECUTE FUNCTION pay()`)
+		servertest.Execute(t, local, "INSERT INTO orders VALUES (1); INSERT INTO payments VALUES (1, 0, 1)")
+		servertest.Execute(t, remote, "INSERT INTO payments VALUES (2, 0)") // It opens the connections.
+
+		expectRoundTrips(t, local, "INSERT INTO attached VALUES (3, 0)", "INSERT 0 1", 1)
+		expectRoundTrips(t, remote, "UPDATE attached SET total = total + 1 WHERE id = 3", "UPDATE 1", 2)
+		expectRoundTrips(t, local, "MERGE INTO attached USING (VALUES (3)) AS v (id) ON attached.id = v.id WHEN MATCHED THEN DELETE", "MERGE 1", 1)
+		expectRoundTrips(t, local, "DELETE FROM orders WHERE id = 1", "DELETE 1", 1)
+		expectRoundTrips(t, local, "INSERT INTO orders VALUES (101)", "INSERT 0 1", 1)
+		expectRoundTrips(t, local, "INSERT INTO events VALUES (1)", "INSERT 0 1", 0)
+		expectRoundTrips(t, local, "UPDATE events SET id = 11 WHERE id = 1", "UPDATE 1", 1)
+		for id, target := range []string{"payments (id)", "attached (id)", "events"} {
+			startedAt := time.Now()
+			_, err := local.PgConn().CopyFrom(t.Context(), strings.NewReader(fmt.Sprintln(20+id)), "COPY "+target+" FROM STDIN")
+			if duration := time.Since(startedAt); err != nil || duration < durabilityRoundTrip {
+				t.Errorf("COPY %s returned %v after %v, expected a round trip", target, err, duration)
+			}
+		}
+
+		// Each retry finds the row of an attempt that has committed, and still waits for its export.
+		for id, retry := range [][3]string{
+			{"payments", "", "23505"}, {"events", "", "23505"}, {"events", "ON CONFLICT DO NOTHING", "INSERT 0 0"},
+		} {
+			statement, firstAttempt := fmt.Sprintf("INSERT INTO %s VALUES (%d) %s", retry[0], 30+id, retry[1]), cluster.Connect(2)
+			var attempt sync.WaitGroup
+			attempt.Go(func() { _, _ = firstAttempt.Exec(t.Context(), statement) })
+			time.Sleep(5 * time.Millisecond)
+			startedAt := time.Now()
+			tag, err := local.Exec(t.Context(), statement)
+			if answer := cmp.Or(servertest.GetSQLState(err), tag.String()); answer != retry[2] || time.Since(startedAt) < durabilityRoundTrip/2 {
+				t.Errorf("%s returned %q after %v, expected %q after the export", statement, answer, time.Since(startedAt), retry[2])
+			}
+			attempt.Wait()
+		}
 	})
 }

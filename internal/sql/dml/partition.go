@@ -173,7 +173,9 @@ func (r *router) useLeaf(s *exec.State, l *leaf) *batch {
 			run.used, run.isUsed[l] = append(run.used, l), true
 		}
 	}
-	return l.getBatch(s)
+	b := l.getBatch(s)
+	b.applyDurability()
+	return b
 }
 
 // endMutation is that of the batch of each partition that has been used. Of several duplicate keys it reports the
@@ -409,7 +411,6 @@ func (m routedModification) updateRow(w *rowWriter, l *leaf, emit func() error) 
 		}
 		return m.insertMovedRow(s, emit)
 	}
-	w.applyDurability()
 	if err := w.completeRow(&change); err != nil {
 		return err
 	} else if err := w.writeCompleted(change); err != nil {

@@ -49,11 +49,11 @@ type rowChange struct {
 	triggers *triggerSet
 }
 
-// applyDurability accompanies each change of a row, and each statement on the table: one that changes nothing may
-// tell its client that an earlier attempt has committed.
-func (w *rowWriter) applyDurability() {
-	if w.isRegionDurable && !w.isBackfill {
-		w.state.Txn.RequireRegionDurability()
+// applyDurability accompanies each change of a row, each statement on the table, and each row that is routed to it: one
+// that changes nothing may tell its client that an earlier attempt has committed.
+func (b *batch) applyDurability() {
+	if b.isRegionDurable && !b.isBackfill {
+		b.state.Txn.RequireRegionDurability()
 	}
 }
 
