@@ -2,16 +2,21 @@ package recovery_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/testutil"
 )
 
@@ -43,19 +48,24 @@ func newManualGateway(t *testing.T, cluster *servertest.Cluster) *manualGateway 
 	g, connection, host := &manualGateway{t: t, cluster: cluster}, cluster.Connect(1), cluster.GetServer(1).Placement().Host
 	servertest.Execute(t, connection, `CREATE TABLE first (id int PRIMARY KEY) WITH (home_region = 'eu-west');
 		CREATE TABLE surviving (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3)`)
-	for i, name := range []string{"first", "surviving"} {
+	for _, name := range []string{"first", "surviving"} {
 		servertest.Execute(t, connection, "INSERT INTO "+name+" VALUES (1)")
-		group := servertest.QueryValue[clusterid.GroupID](t, connection,
-			"SELECT group_id FROM regionsql.ranges WHERE table_name = $1", name)
-		home := host.GetTopology().Groups[group].Partition.Home
-		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(1), new(schema.Cache), home).ListTables(t.Context())
-		testutil.RequireNoError(t, err)
-		g.groups = append(g.groups, group)
-		g.keys = append(g.keys, findOnlyKey(t, cluster.GetStore(1), layouts[i].Primary().AppendPrefix(nil, home)))
+		g.addTable(connection, name)
 	}
 	time.Sleep(5 * time.Second)
 	g.txn = protocol.TxnID{Gateway: 1, Start: host.Clock.Now()}
 	return g
+}
+
+// addTable takes a table with one row.
+func (g *manualGateway) addTable(connection *pgx.Conn, name string) {
+	g.t.Helper()
+	group := servertest.QueryValue[clusterid.GroupID](g.t, connection, "SELECT group_id FROM regionsql.ranges WHERE table_name = $1", name)
+	store, home := g.cluster.GetStore(1), g.cluster.GetServer(1).Placement().Host.GetTopology().Groups[group].Partition.Home
+	_, layouts, err := ddl.NewRegionEditor(store, new(schema.Cache), home).ListTables(g.t.Context())
+	testutil.RequireNoError(g.t, err)
+	layout := layouts[slices.IndexFunc(layouts, func(layout *table.Layout) bool { return layout.Table.Name == name })]
+	g.groups, g.keys = append(g.groups, group), append(g.keys, findOnlyKey(g.t, store, layout.Primary().AppendPrefix(nil, home)))
 }
 
 // prepareDeletion completes request for the row of table, and sends it.
@@ -153,4 +163,29 @@ func TestS20SurvivorIgnoresACommitThatARecoveryMayHaveAborted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The survivor's query has the answer of lostTable, and waits for a third participant while that group is fenced. By
+// the time of the last answer, a recovery whose source lacks the prepare may have aborted the attempt.
+func TestS20SurvivorIgnoresAnAnswerFromBeforeAFence(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		gateway, connection := newManualGateway(t, cluster), cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE third (id int) WITH (home_region = 'us-west')")
+		servertest.Execute(t, connection, "INSERT INTO third VALUES (1)")
+		gateway.addTable(connection, "third")
+		time.Sleep(5 * time.Second)
+		gateway.txn.Start = cluster.GetServer(1).Placement().Host.Clock.Now()
+		for table := range gateway.groups {
+			gateway.prepareDeletion(table, protocol.PrepareRequest{Mode: protocol.Parallel, Participants: gateway.groups})
+		}
+		cluster.Kill(2)
+		time.Sleep(prepareTimeout + time.Second)
+		fenceGroup(t, cluster, gateway.groups[lostTable])
+		cluster.Restart(2)
+		time.Sleep(protocol.OutcomeQueryTimeout)
+		summaries := cluster.GetServer(3).Placement().Host.SummarizeAttempts(gateway.groups[survivingTable])
+		if summary := summaries[regional.AttemptID{Txn: gateway.txn, Attempt: 1}]; summary.PreparedAt == 0 || summary.CommittedAt != 0 {
+			t.Errorf("the survivor has %+v, expected an undecided attempt", summary)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"slices"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
@@ -69,9 +70,15 @@ func (r *Replica) evictLocked(transactions protocol.TxnList, now hlc.Timestamp) 
 func (r *Replica) startQueries(queries []regional.OutcomeQuery) {
 	for _, query := range queries {
 		go func() {
+			startedAt, answeringCount := time.Now(), r.host.countAnsweringGroups(query.Groups)
 			commitTimestamp, isKnown := r.findOutcome(query)
 			now := r.beginStep()
 			defer r.finishStep()
+			// A recovery may have aborted the attempt since a participant answered (S20). Either this node knows of
+			// its fence, or it has been paused: a recovery takes longer than the timeout from the last answer of a group.
+			if time.Since(startedAt) > protocol.OutcomeQueryTimeout || r.host.countAnsweringGroups(query.Groups) != answeringCount {
+				isKnown = false
+			}
 			r.regional.FinishQuery(query, commitTimestamp, isKnown, now)
 		}()
 	}
@@ -164,6 +171,10 @@ func (h *Host) QueryRound(
 func (h *Host) canAnswerQueries(group clusterid.GroupID) bool {
 	view := h.GetTopology()
 	return group != 0 && !isRetired(view, group) && !view.IsFenced(group)
+}
+
+func (h *Host) countAnsweringGroups(groups []clusterid.GroupID) int {
+	return len(slices.DeleteFunc(slices.Clone(groups), func(group clusterid.GroupID) bool { return !h.canAnswerQueries(group) }))
 }
 
 // CountNeededOutcomes returns the number of commits in this node's replica of group that another participant may not
