@@ -74,3 +74,25 @@ func applyStepAtNextTimestamp(t *testing.T, service *recovery.Service, planned t
 	synctest.Wait()
 	testutil.RequireNoError(t, clock.Update(position.Time-1))
 }
+
+// The acquisition is the last entry of the new group, and the restarted voter may not know that it is committed.
+func TestS20OlderBackupDoesNotReplaceTheMovedRowsOfARestartedVoter(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(1), acceptPartial("eu-west")
+		servertest.Execute(t, connection, "CREATE TABLE orders (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO orders SELECT generate_series(1, 1000)")
+		options.Backup = takeBackup(t, connection, "")
+		servertest.Execute(t, connection, "DELETE FROM orders WHERE id > 600")
+		group := servertest.QueryValue[clusterid.GroupID](t, connection, "SELECT regionsql.move_range('orders', 1)")
+		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT group_id = $1 AND moving_to_group_id IS NULL FROM regionsql.ranges", group)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(7, 8, 9)
+		wipeAndRestart(t, cluster, 7, 8)
+		cluster.Restart(9)
+		waitUntilJoined(t, cluster, 9)
+		requireOutput(t, cluster, 1, servertest.RecoverOptions{Name: "eu-west", Backup: options.Backup},
+			`orders +the (unapplied log|voter) on node 9`, "orders is not exported")
+		requireOutput(t, cluster, 1, options, `orders +the voter on node 9 +\d{4}-`, "Recovered")
+		expectTrue(t, connection, "SELECT count(*) = 600 FROM orders")
+	})
+}

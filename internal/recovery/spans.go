@@ -19,6 +19,10 @@ type Part struct {
 	IsUnexported bool
 }
 
+// AwaitsUnappliedLog reports whether only the entries that a voter applies after the fence can show what p has. A restarted
+// voter may not know that the last step of a move is committed.
+func (p Part) AwaitsUnappliedLog() bool { return p.UnappliedVoter != 0 && p.CompleteThrough == 0 }
+
 // assignParts sets Entries and Parts.
 func (p *RegionPlan) assignParts(view *topology.Topology, sources sourceSet) {
 	p.Entries, p.Parts = nil, nil

@@ -459,3 +459,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Routing a row took time proportional to the number of partitions](partition-routing-is-linear.md) | A binary search of the bounds |
 | [Writes of a partition ignored the durability of its parent](copy-ignores-partition-durability.md) | Each row that is routed to a partition applies its durability |
 | [A survivor committed on an answer from before a fence](query-answer-outlives-fence.md) | The answers to a query expire with a fence or its timeout |
+| [A plan said that an intact voter lacked moved rows](plan-ignores-unapplied-move.md) | It names the unapplied log, which the recovery then applies |

@@ -144,7 +144,7 @@ func (r *Recovery) listRefusals(plan *recovery.RegionPlan) []string {
 func (r *Recovery) findTableRefusal(plan *recovery.RegionPlan, layout *table.Layout) string {
 	for _, part := range r.listParts(plan, layout.Indexes...) {
 		switch name := r.catalog.GetFullName(layout.Table); {
-		case part.CompleteThrough < r.getBackupTimestamp(layout):
+		case part.CompleteThrough < r.getBackupTimestamp(layout) && !part.AwaitsUnappliedLog():
 			return fmt.Sprintf("table %s comes from the backup", name)
 		case part.IsUnexported:
 			return fmt.Sprintf("table %s is not exported", name)

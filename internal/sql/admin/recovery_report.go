@@ -133,10 +133,10 @@ func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table
 	for _, part := range r.listParts(plan, layout.Primary()) {
 		var description string
 		switch {
+		case part.AwaitsUnappliedLog():
+			description = fmt.Sprintf("the unapplied log on node %d\tunknown until the recovery applies it", part.UnappliedVoter)
 		case part.CompleteThrough < r.getBackupTimestamp(layout):
 			description = "the backup\t" + r.formatCompleteThrough(r.getBackupTimestamp(layout))
-		case part.Kind == recovery.NoSource && part.UnappliedVoter != 0:
-			description = fmt.Sprintf("the unapplied log on node %d\tunknown until the recovery applies it", part.UnappliedVoter)
 		case part.Kind == recovery.NoSource:
 			description = "no copy\tits rows are lost"
 		case part.Kind == recovery.EmptyGroup:
