@@ -243,3 +243,19 @@ func TestDrainOfTheLastWitnessIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The planner of a move does not poll the other regions.
+func TestNewGroupKeepsNoDeadStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{}, placement.Policy{})
+		connection := cluster.Connect(4)
+		servertest.Execute(t, connection, "CREATE TABLE stock (id int PRIMARY KEY) WITH (home_region = 'us-west')")
+		deadNodes := servertest.QueryValue[[]clusterid.NodeID](t, connection, `SELECT array_agg(node_id) FROM regionsql.nodes
+			WHERE region = (SELECT region FROM regionsql.nodes, regionsql.ranges WHERE node_id = standbys[1])`)
+		cluster.Kill(deadNodes...)
+		time.Sleep(5 * time.Second)
+		group := servertest.QueryValue[clusterid.GroupID](t, connection, "SELECT regionsql.move_range('stock', 1)")
+		servertest.WaitUntilTrue(t, connection, placement.DefaultDeadNodeTimeout/4,
+			"SELECT group_id = $1 AND NOT standbys && $2::int[] FROM regionsql.ranges", group, deadNodes)
+	})
+}

@@ -87,7 +87,8 @@ func (e *exporter) planGroups(
 			if report := p.reports[id]; report != nil {
 				return !report.IsLowOnSpace
 			}
-			return group.IsExportedTo(id) && !dead[id]
+			// The planner of a new group has not polled the other regions, and a silent node has no copy of it to return with.
+			return group.IsExportedTo(id) && !dead[id] && group.ExportState != topology.AwaitingExport
 		}
 		var stuck []clusterid.NodeID
 		if e.stuckPollCounts[group.ID] >= reseedPollCount {

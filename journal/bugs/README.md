@@ -460,3 +460,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Writes of a partition ignored the durability of its parent](copy-ignores-partition-durability.md) | Each row that is routed to a partition applies its durability |
 | [A survivor committed on an answer from before a fence](query-answer-outlives-fence.md) | The answers to a query expire with a fence or its timeout |
 | [A plan said that an intact voter lacked moved rows](plan-ignores-unapplied-move.md) | It names the unapplied log, which the recovery then applies |
+| [A new group kept a dead node as its only standby](new-group-keeps-dead-standby.md) | A silent node is replaced at once while the group has no rows |
