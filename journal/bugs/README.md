@@ -461,3 +461,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A survivor committed on an answer from before a fence](query-answer-outlives-fence.md) | The answers to a query expire with a fence or its timeout |
 | [A plan said that an intact voter lacked moved rows](plan-ignores-unapplied-move.md) | It names the unapplied log, which the recovery then applies |
 | [A new group kept a dead node as its only standby](new-group-keeps-dead-standby.md) | A silent node is replaced at once while the group has no rows |
+| [Statements misread rows during a recovery of the global group](unfinished-global-recovery-misreads.md) | Schema changes and secondary indexes wait for its last commit, as sequences do |

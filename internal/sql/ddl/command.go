@@ -52,6 +52,7 @@ func (c *Command) newLockingStatement(ctx context.Context, txn kv.Txn) *statemen
 }
 
 func (c *Command) newStatement(ctx context.Context, txn kv.Txn, base *schema.Catalog) *statement {
+	pgerror.Raise(base.CheckRecoveryFinished(c.manager.getGlobalFenceTime(), "schema changes"))
 	s := &statement{Request: c.request, manager: c.manager, base: base, editor: base.Edit(), user: c.environment.User}
 	s.Context, s.Environment = c.newContext(ctx, txn), c.newEnvironment(s.editor.Catalog)
 	s.Context.Regions = s.Environment.Regions

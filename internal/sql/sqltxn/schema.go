@@ -106,6 +106,7 @@ func (s *Schema) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) 
 		if catalog.HasUnrepairedTables() {
 			s.txn.execution.AddKeyChecker(catalog)
 		}
+		s.guardUnfinishedRecovery()
 		s.RecordNames()
 	}
 	s.guardOutdatedIndexes()

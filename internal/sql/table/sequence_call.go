@@ -56,9 +56,8 @@ func (s *Sequences) checkGlobalRecovery(ctx context.Context, txn kv.Txn) (fenceT
 		return 0, nil
 	}
 	catalog, err := s.catalogs.GetCatalog(ctx, txn)
-	if err == nil && catalog.GetRecoveryID() < int64(fenceTime) {
-		err = pgerror.New(pgerror.RegionUnavailable,
-			`sequences are unavailable until "regionsql region recover global" has finished`)
+	if err == nil {
+		err = catalog.CheckRecoveryFinished(int64(fenceTime), "sequences")
 	}
 	return fenceTime, err
 }
