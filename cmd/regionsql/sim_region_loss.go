@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionsql/internal/server"
 	"regionsql/internal/tools/faults"
 	"regionsql/internal/tools/workload/client"
 )
@@ -30,6 +31,7 @@ The nodes' data and logs stay in --dir.`,
 	command.Flags().Float64Var(&config.CheckoutRate, "checkout-rate", 200, "checkouts per second")
 	command.Flags().DurationVar(&config.Workload.Duration, "duration", time.Minute,
 		"how long the shop runs; the faults start after a quarter of it")
+	rebootsVoter := command.Flags().Bool("reboot", false, "reboot a global voter in another region during the loss")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := buildOptions()
 		if err != nil {
@@ -37,11 +39,17 @@ The nodes' data and logs stay in --dir.`,
 		}
 		options.Export = cmp.Or(options.Export, "all")
 		options.ToleratedLosses = cmp.Or(options.ToleratedLosses, new(max(len(config.Regions), 1)))
-		config.Recover = func(ctx context.Context, gateway client.Node, region string) (string, error) {
+		config.Recover = func(ctx context.Context, gateway client.Node, name string, destroyedRegions []string) (string, error) {
 			var output strings.Builder
-			recovery := recoverOptions{nodeOptions: &nodeOptions{url: gateway.SQLURL}, acceptsDataLoss: true}
-			err := recovery.sendStatement(ctx, &output, region, strings.NewReader(""))
+			recovery := recoverOptions{nodeOptions: &nodeOptions{url: gateway.SQLURL}, acceptsDataLoss: true, destroyedRegions: destroyedRegions}
+			err := recovery.sendStatement(ctx, &output, name, strings.NewReader(""))
 			return output.String(), err
+		}
+		if *rebootsVoter {
+			config.RemoveMarkers = func(id int) error {
+				_, dataDirectory := config.Cluster.GetDisk(id)
+				return server.RemoveMarkers(dataDirectory)
+			}
 		}
 		return runOnNewCluster(command, options, &config.Config, func() error {
 			return faults.RunRegionLoss(command.Context(), config)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,6 +41,27 @@ func OpenClockMarker(dataDirectory string) (*hlc.ClockMarker, error) {
 	return (*hlc.ClockMarker)(mapping), err
 }
 
+// RemoveMarkers deletes the markers of dataDirectory, as a reboot does. Its node must not be running.
+func RemoveMarkers(dataDirectory string) error {
+	dataDirectory, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return err
+	}
+	directory, err := createMarkerDirectory()
+	if err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(getMarkerPath(directory, dataDirectory, "*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+func getMarkerPath(directory, dataDirectory, suffix string) string {
+	return filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256([]byte(dataDirectory)), suffix))
+}
+
 // mapMarker returns markerBytes of the file that dataDirectory and suffix identify.
 func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
@@ -55,8 +77,7 @@ func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 		return nil, err
 	}
 	removeOrphanedMarkers(directory)
-	name := fmt.Sprintf("%x%s", sha256.Sum256([]byte(dataDirectory)), suffix)
-	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(getMarkerPath(directory, dataDirectory, suffix), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/history"
 	"regionsql/internal/tools/workload/shop"
+	"regionsql/internal/topology"
 )
 
 const (
@@ -41,8 +42,10 @@ type RegionLossConfig struct {
 	Regions []string
 	// CommitDurability is the setting commit_durability of the shop's sessions.
 	CommitDurability string
+	// RemoveMarkers, unless nil, makes a global voter in another region reboot during the loss. It gets the stopped node.
+	RemoveMarkers func(id int) error
 	// Recover runs region recover --accept-data-loss through gateway, and returns the output.
-	Recover func(ctx context.Context, gateway client.Node, region string) (string, error)
+	Recover func(ctx context.Context, gateway client.Node, name string, destroyedRegions []string) (string, error)
 }
 
 type regionLossRun struct {
@@ -53,11 +56,17 @@ type regionLossRun struct {
 	// keptThrough holds the timestamp that the recovery of each region has printed.
 	keptThrough        map[string]time.Time
 	hasRecoveryStarted atomic.Bool
+	payments           *durablePayments
+	// rebootedNode is zero without RemoveMarkers.
+	rebootedNode int
+	// allowedDoubts has the reasons for which the injected faults may prevent a certificate of zero loss.
+	allowedDoubts []string
 }
 
 // RunRegionLoss destroys regions under the shop's load, while ranges move, schemas change and copies lag, and recovers
 // them under that load. It returns an error unless stock then equals orders, and every acknowledged order exists. The
-// only exception is for local orders after a recovery's timestamp, and only with commit_durability = 'zone'.
+// only exception is for local orders after a recovery's timestamp, and only with commit_durability = 'zone'. A partitioned
+// table with durability = 'region' must keep every acknowledged row.
 func RunRegionLoss(ctx context.Context, config RegionLossConfig) error {
 	base, err := newRunner(ctx, config.Config)
 	if err != nil {
@@ -71,6 +80,9 @@ func RunRegionLoss(ctx context.Context, config RegionLossConfig) error {
 	if err := loadShop(ctx, &r.Config); err != nil {
 		return err
 	}
+	if r.payments, err = createDurablePayments(ctx, r.Target, r.loss.Regions[0]); err != nil {
+		return err
+	}
 	r.start = time.Now()
 	if err := r.runShop(shop.Config{
 		Duration: r.Workload.Duration, Seed: r.Workload.Seed,
@@ -80,6 +92,10 @@ func RunRegionLoss(ctx context.Context, config RegionLossConfig) error {
 		},
 	}); err != nil {
 		return err
+	}
+	paymentCount, err := r.payments.checkRows(r.ctx)
+	if r.record(err, "checked %d acknowledged payments", paymentCount); r.err != nil {
+		return r.err
 	}
 	// Any sooner, a bounded-stale query might rightly precede the state from which the next run starts.
 	if err := ctxtime.Sleep(ctx, history.MaxStaleness); err != nil {
@@ -135,12 +151,16 @@ func (r *regionLossRun) destroyAndRecover() error {
 	ctx, stopOperations := context.WithCancel(r.ctx)
 	defer stopOperations()
 	operations := r.startOperations(ctx)
+	r.payments.startWriters(ctx)
+	r.waitUntil("a write path of the payments does not commit", r.payments.checkStarted)
 	r.sleepUpTo(maxDisturbanceDelay)
+	finishReboot := r.startReboot()
 	restoreCopies := r.disturbCopies()
 	r.sleepUpTo(maxCopyOutage)
 	r.record(r.Cluster.KillNodes(r.lostNodes), "destroy %v, nodes %v", r.loss.Regions, r.lostNodes)
 	stopOperations()
 	restoreCopies()
+	finishReboot()
 	for _, id := range r.lostNodes {
 		_, err := wipeDisk(r.Cluster.GetDisk(id))
 		r.record(cmp.Or(err, r.Cluster.Restart(id)), "start node %d with an empty disk", id)
@@ -200,6 +220,40 @@ func (r *regionLossRun) repeatStatements(ctx context.Context, session *client.Se
 	return nil
 }
 
+// startReboot stops a global voter that survives the loss. finish starts it, and recovers the global group if that voter
+// then waits for the lost ones.
+func (r *regionLossRun) startReboot() (finish func()) {
+	if r.loss.RemoveMarkers == nil {
+		return func() {}
+	}
+	var voters []int
+	const query = "SELECT DISTINCT node_id FROM regionsql.replicas WHERE group_id = 1 AND role <> 'read_replica' ORDER BY 1"
+	r.record(r.query(r.survivors[0], query, func(result *client.Result) {
+		for row := range result.RowCount {
+			if id := result.Int(row, 0); !slices.Contains(r.lostNodes, id) && id != r.survivors[0].ID {
+				voters = append(voters, id)
+			}
+		}
+	}), "list the global voters")
+	if r.err != nil {
+		return func() {}
+	}
+	r.rebootedNode = pickRandom(r.runner, voters)
+	// With a second lost region, the output names the last of the two witnesses.
+	for _, id := range append(slices.Clone(r.lostNodes), r.rebootedNode) {
+		r.allowedDoubts = append(r.allowedDoubts, fmt.Sprintf("node %d may have lost its log", id))
+	}
+	r.record(cmp.Or(r.Cluster.Shutdown(r.rebootedNode), r.loss.RemoveMarkers(r.rebootedNode)), "stop node %d for a reboot", r.rebootedNode)
+	return func() {
+		r.record(r.Cluster.Restart(r.rebootedNode), "start node %d", r.rebootedNode)
+		r.err = cmp.Or(r.err, ctxtime.Sleep(r.ctx, operatorDelay))
+		output, err := r.runRecovery(topology.GlobalName, r.loss.Regions)
+		if r.record(err, "recover the global group"); strings.Contains(output, "Recovered the global group") {
+			r.allowedDoubts = append(r.allowedDoubts, "the global group was lost too")
+		}
+	}
+}
+
 // disturbCopies pauses or cuts off a standby of the first lost region, and sometimes also a witness. restore drops
 // whatever the lost nodes have sent to a node that was cut off.
 func (r *regionLossRun) disturbCopies() (restore func()) {
@@ -209,7 +263,7 @@ func (r *regionLossRun) disturbCopies() (restore func()) {
 			r.loss.Regions[0])
 		r.record(r.query(r.survivors[0], query, func(result *client.Result) {
 			for _, row := range r.random.Perm(result.RowCount) {
-				if id := result.Int(row, 0); !slices.Contains(r.lostNodes, id) && !slices.Contains(disturbed, id) {
+				if id := result.Int(row, 0); !slices.Contains(r.lostNodes, id) && !slices.Contains(disturbed, id) && id != r.rebootedNode {
 					disturbed = append(disturbed, id)
 					return
 				}
@@ -237,15 +291,25 @@ func (r *regionLossRun) disturbCopies() (restore func()) {
 	}
 }
 
-// recoverRegion requires that the first run of the command succeeds, without --accept-partial-transactions.
-func (r *regionLossRun) recoverRegion(region string) error {
+// runRecovery returns the output of the command, which does not accept partial transactions.
+func (r *regionLossRun) runRecovery(name string, destroyedRegions []string) (string, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, regionRecoveryTimeout)
 	defer cancel()
 	gateway := pickRandom(r.runner, r.survivors)
-	output, err := r.loss.Recover(ctx, gateway, region)
-	r.record(nil, "the recovery of %s through node %d printed:\n%s", region, gateway.ID, strings.TrimSpace(output))
+	output, err := r.loss.Recover(ctx, gateway, name, destroyedRegions)
+	r.record(nil, "the recovery of %s through node %d printed:\n%s", name, gateway.ID, strings.TrimSpace(output))
+	return output, err
+}
+
+// recoverRegion requires that the first run of the command succeeds, and certifies zero loss.
+func (r *regionLossRun) recoverRegion(region string) error {
+	output, err := r.runRecovery(region, nil)
 	if err != nil {
 		return err
+	}
+	isAllowed := func(doubt string) bool { return strings.Contains(output, "Zero loss is not certified: "+doubt) }
+	if !strings.Contains(output, "Zero loss is certified") && !slices.ContainsFunc(r.allowedDoubts, isAllowed) {
+		return fmt.Errorf("the output does not certify zero loss, and gives none of the reasons %q", r.allowedDoubts)
 	}
 	matches := keptThroughPattern.FindAllStringSubmatch(output, -1)
 	if len(matches) == 0 {

@@ -10,7 +10,7 @@ import (
 	"regionsql/internal/tools/workload/client"
 )
 
-// TestRegionLossUnderTheShop is sim region-loss in virtual time. A cluster of five regions loses two.
+// TestRegionLossUnderTheShop is sim region-loss in virtual time. A cluster of five regions loses two. Every third seed has --reboot.
 func TestRegionLossUnderTheShop(t *testing.T) {
 	t.Parallel()
 	forEachSeed(t, func(t *testing.T, seed uint64) {
@@ -21,9 +21,17 @@ func TestRegionLossUnderTheShop(t *testing.T) {
 		for i := range *options.ToleratedLosses {
 			config.Regions = append(config.Regions, options.Regions[(int(seed/2)+2*i)%len(options.Regions)])
 		}
-		config.Recover = func(ctx context.Context, gateway client.Node, region string) (string, error) {
-			return config.Cluster.(*memoryCluster).servers.Recover(ctx, clusterid.NodeID(gateway.ID),
-				servertest.RecoverOptions{Name: region, AcceptsDataLoss: true, Timeout: regionRecoveryTimeout})
+		cluster := config.Cluster.(*memoryCluster)
+		config.Recover = func(ctx context.Context, gateway client.Node, name string, destroyedRegions []string) (string, error) {
+			return cluster.servers.Recover(ctx, clusterid.NodeID(gateway.ID), servertest.RecoverOptions{
+				Name: name, AcceptsDataLoss: true, DestroyedRegions: destroyedRegions, Timeout: regionRecoveryTimeout,
+			})
+		}
+		if seed%3 == 1 {
+			config.RemoveMarkers = func(id int) error {
+				cluster.nodes[id].marker = nil
+				return nil
+			}
 		}
 		testutil.RequireNoError(t, RunRegionLoss(t.Context(), config))
 	})
