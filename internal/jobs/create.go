@@ -128,3 +128,14 @@ func Fail(ctx context.Context, txn kv.Txn, id int64, cause error) error {
 	setError(record, cause)
 	return endJob(ctx, txn, record)
 }
+
+// RollBackKind begins the rollback, with cause, of each running or paused job of kind whose payload isAffected accepts.
+func RollBackKind(ctx context.Context, txn kv.Txn, kind string, isAffected func(payload []byte) bool, cause error) error {
+	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
+	for _, record := range records {
+		if err == nil && record.Kind == kind && record.State != jobspb.State_ROLLING_BACK && isAffected(record.Payload) {
+			err = beginRollback(txn, record, cause)
+		}
+	}
+	return err
+}

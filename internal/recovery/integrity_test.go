@@ -173,3 +173,14 @@ func TestS20RecoveryRepairsAnInvertedIndex(t *testing.T) {
 		expectTrue(t, connection, "SELECT email = 'b' FROM users WHERE ARRAY[id, age] @> '{2,30}'")
 	})
 }
+
+func TestS20RowsThatViolateADomainAreListed(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		_, options := loseChanges(t, cluster, `CREATE DOMAIN quantity AS int;
+			CREATE TABLE items (id int PRIMARY KEY, amount quantity) WITH (home_region = 'eu-west', read_replicas = 0);
+			INSERT INTO items VALUES (1, -5), (2, NULL), (3, 500)`,
+			"DELETE FROM items WHERE id < 3", "ALTER DOMAIN quantity ADD CHECK (VALUE > 0)", "ALTER DOMAIN quantity SET NOT NULL",
+			"ALTER DOMAIN quantity ADD CHECK (VALUE < 100) NOT VALID")
+		requireOutput(t, cluster, 1, options, `Row \(1\).*check`, `Row \(2\).*null`, "violate a constraint: 2")
+	})
+}

@@ -20,7 +20,10 @@ before it compares, so the loser's rename fails.
 `TestBackupFailsIfAWorkerDoesNotShareTheDirectory` had an empty table. A worker that writes no file no longer checks the directory, so the table now has a row.
 
 **Cost.** An archive writes its index twice in each round, and the nodes keep changes for one round (3 s) longer. Each data file costs two `HEAD` requests or `stat` calls.
-An S3 server must support conditional writes. An older copy is detected only under cluster version 6.
+An S3 server must support conditional writes. An older copy is detected, and a dropped region's stream ends early, only under cluster version 6.
+
+A model that tested this fix found two faults in it, which are corrected: a stream ended early before `finalize`, which 0.4.0 took for a gap, and a restore refused
+a `--region-location` that the archive had only in another period.
 
 **Remaining, from reading.**
 

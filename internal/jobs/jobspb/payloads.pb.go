@@ -1600,8 +1600,10 @@ type ArchivePoint struct {
 	Manifest []byte          `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Periods  []*StreamPeriod `protobuf:"bytes,3,rep,name=periods,proto3" json:"periods,omitempty"`
 	// progress_id is the keyspace and the index of the rows that record how far each period has been applied.
-	ProgressId    uint32 `protobuf:"varint,4,opt,name=progress_id,json=progressId,proto3" json:"progress_id,omitempty"`
-	IsBaseLoaded  bool   `protobuf:"varint,5,opt,name=is_base_loaded,json=isBaseLoaded,proto3" json:"is_base_loaded,omitempty"`
+	ProgressId   uint32 `protobuf:"varint,4,opt,name=progress_id,json=progressId,proto3" json:"progress_id,omitempty"`
+	IsBaseLoaded bool   `protobuf:"varint,5,opt,name=is_base_loaded,json=isBaseLoaded,proto3" json:"is_base_loaded,omitempty"`
+	// is_compressed means that manifest is a Zstandard frame. It needs cluster version 6.
+	IsCompressed  bool `protobuf:"varint,6,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1669,13 @@ func (x *ArchivePoint) GetProgressId() uint32 {
 func (x *ArchivePoint) GetIsBaseLoaded() bool {
 	if x != nil {
 		return x.IsBaseLoaded
+	}
+	return false
+}
+
+func (x *ArchivePoint) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
 	}
 	return false
 }
@@ -1891,14 +1900,15 @@ const file_payloads_proto_rawDesc = "" +
 	"\vArchiveCall\x12C\n" +
 	"\rwrite_changes\x18\x01 \x01(\v2\x1c.regionsql.jobs.StreamPeriodH\x00R\fwriteChanges\x12'\n" +
 	"\x0edelete_expired\x18\x02 \x01(\tH\x00R\rdeleteExpiredB\x06\n" +
-	"\x04task\"\xd0\x01\n" +
+	"\x04task\"\xf5\x01\n" +
 	"\fArchivePoint\x12%\n" +
 	"\x0ebase_directory\x18\x01 \x01(\tR\rbaseDirectory\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x126\n" +
 	"\aperiods\x18\x03 \x03(\v2\x1c.regionsql.jobs.StreamPeriodR\aperiods\x12\x1f\n" +
 	"\vprogress_id\x18\x04 \x01(\rR\n" +
 	"progressId\x12$\n" +
-	"\x0eis_base_loaded\x18\x05 \x01(\bR\fisBaseLoaded\"q\n" +
+	"\x0eis_base_loaded\x18\x05 \x01(\bR\fisBaseLoaded\x12#\n" +
+	"\ris_compressed\x18\x06 \x01(\bR\fisCompressed\"q\n" +
 	"\tRowExpiry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12$\n" +

@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/feed"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
@@ -241,6 +242,9 @@ func (a *archiver) isDue(stream *jobspb.ChangeStream) bool {
 // to write the empty files through the end.
 func (a *archiver) endStream(ctx context.Context, stream *jobspb.ChangeStream) {
 	stream.End = cmp.Or(stream.End, int64(a.Feeds.Host.Clock.Now()))
+	if !a.Feeds.Host.GetTopology().IsVersionActive(clusterversion.Version6) {
+		return
+	}
 	errHasChanges := errors.New("the stream has changes")
 	rest := &jobspb.StreamPeriod{Stream: stream, After: a.chain.Through, Through: stream.End}
 	if err := visitFeed(ctx, a.Feeds, rest, func(feed.Change) error { return errHasChanges }); err != errHasChanges {

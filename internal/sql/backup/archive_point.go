@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
@@ -18,7 +20,8 @@ import (
 )
 
 // findArchivePoint returns what restores the archive to asOf, or to its last restorable time if that is hlc.MaxTimestamp.
-func (l *location) findArchivePoint(ctx context.Context, asOf hlc.Timestamp) (*jobspb.ArchivePoint, error) {
+// It removes the locations of regions from description, which is that of l, that the archive had only at other times.
+func (l *location) findArchivePoint(ctx context.Context, description *jobspb.Location, asOf hlc.Timestamp) (*jobspb.ArchivePoint, error) {
 	index, err := l.readArchiveIndex(ctx)
 	if err != nil {
 		return nil, err
@@ -29,6 +32,16 @@ func (l *location) findArchivePoint(ctx context.Context, asOf hlc.Timestamp) (*j
 			through = chain.Through
 		}
 		if base := findBase(chain, through); base != nil {
+			var files locationManifest
+			if err := l.enterDirectory(getBaseDirectory(chain.Start, base.Number)).readDocument(ctx, manifestName, &files); err != nil {
+				return nil, err
+			}
+			maps.DeleteFunc(description.RegionUrls, func(region, _ string) bool {
+				return slices.Contains(index.SeparateRegions, region) && !slices.Contains(files.SeparateRegions, region)
+			})
+			if l, err = openLocation(description); err != nil {
+				return nil, err
+			}
 			return l.buildArchivePoint(ctx, chain, base, through)
 		}
 	}
@@ -72,6 +85,23 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 	}
 	point.Manifest, err = json.Marshal(manifest)
 	return point, err
+}
+
+// compressManifest lets the record of a job, which is one row, hold the schema of a large cluster.
+func compressManifest(point *jobspb.ArchivePoint) {
+	if !point.IsCompressed {
+		point.Manifest, point.IsCompressed = newCompressor().EncodeAll(point.Manifest, nil), true
+	}
+}
+
+func decodeManifest(point *jobspb.ArchivePoint) (manifest *Manifest, err error) {
+	encoded, manifest := point.Manifest, new(Manifest)
+	if point.IsCompressed {
+		if encoded, err = decompress(encoded); err != nil {
+			return nil, err
+		}
+	}
+	return manifest, codec.DecodeJSON(encoded, manifest)
 }
 
 // schemaRows has the rows of schema.ListCatalogSpans. It implements the methods of kv.Txn that read those.

@@ -411,3 +411,18 @@ func TestRecoveryStartsANewChain(t *testing.T) {
 		})
 	}
 }
+
+func TestArchiveOfASchemaAboveTheRowLimitIsRestored(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, singleNode), newLocation(t)
+		operator := source.Connect(1)
+		for i := range 20 {
+			servertest.Execute(t, operator, fmt.Sprintf("CREATE TABLE t%d (); COMMENT ON TABLE t%[1]d IS '%s'", i, strings.Repeat("a", 900_000)))
+		}
+		startArchive(t, operator, location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		state := captureState(t, source.GetStore(1))
+		stopArchive(t, operator)
+		expectRestoredState(t, singleNode, location, state)
+	})
+}

@@ -144,8 +144,7 @@ func (l *location) writeBeside(ctx context.Context, region, marker, name string,
 
 // encodeObject returns the contents of the file name.
 func (l *location) encodeObject(name string, payload []byte) []byte {
-	encoder := pgerror.Must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))) // Only invalid options fail.
+	encoder := newCompressor()
 	object := append(make([]byte, 0, len(payload)/2), l.buildHeader()...)
 	if l.cipher == nil {
 		object = encoder.EncodeAll(payload, object)
@@ -175,12 +174,7 @@ func (l *location) decodeObject(region, name string, object []byte) ([]byte, err
 	if reason != "" {
 		return nil, l.newCorruptionError(region, name, reason)
 	}
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(objectstore.MaxObjectBytes))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	payload, err := decoder.DecodeAll(compressed, nil)
+	payload, err := decompress(compressed)
 	if err != nil {
 		return nil, l.newCorruptionError(region, name, "is malformed")
 	}
@@ -245,4 +239,15 @@ func (l *location) readDocument(ctx context.Context, name string, document any) 
 		return l.newCorruptionError(mainLocation, name, "is malformed, or of a later release: "+err.Error())
 	}
 	return nil
+}
+
+func newCompressor() *zstd.Encoder {
+	return pgerror.Must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))) // Only invalid options fail.
+}
+
+func decompress(frame []byte) ([]byte, error) {
+	decoder := pgerror.Must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(objectstore.MaxObjectBytes)))
+	defer decoder.Close()
+	return decoder.DecodeAll(frame, nil)
 }

@@ -173,8 +173,11 @@ func TestArchiveContinuesAndRestartsAfterTheDropOfASeparateRegion(t *testing.T) 
 		}), "--region-location")
 		source.Kill(source.ListNodes()...)
 		isUnreachable.Store(false)
-		expectRestoredState(t, threeRegions, location, beforeDrop)
+		combineLocations := func() *jobspb.Location {
+			return &jobspb.Location{Url: location.Url, RegionUrls: map[string]string{"eu-west": regionURL, "us-west": restarted.RegionUrls["us-west"]}}
+		}
+		expectRestoredState(t, threeRegions, combineLocations(), beforeDrop)
 		expectRestoredState(t, twoRegions, location, afterDrop)
-		expectRestoredState(t, twoRegions, restarted, afterRestart)
+		expectRestoredState(t, twoRegions, combineLocations(), afterRestart)
 	})
 }

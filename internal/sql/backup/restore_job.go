@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs"
@@ -43,7 +42,7 @@ type indexSource struct {
 func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) (err error) {
 	payload := &jobspb.Restore{Location: request.Location, Selection: request.Selection}
 	if request.AsOf != 0 {
-		if payload.Point, err = l.findArchivePoint(ctx, hlc.Timestamp(request.AsOf)); err != nil {
+		if payload.Point, err = l.findArchivePoint(ctx, request.Location, hlc.Timestamp(request.AsOf)); err != nil {
 			return err
 		}
 	}
@@ -83,8 +82,7 @@ func (s *Service) openImporter(ctx context.Context, payload *jobspb.Restore) (i 
 	}
 	i.restorePlan = restorePlan{Restore: payload, service: s, manifest: &i.files.Manifest}
 	if payload.Point != nil {
-		i.manifest = new(Manifest)
-		if err := codec.DecodeJSON(payload.Point.Manifest, i.manifest); err != nil {
+		if i.manifest, err = decodeManifest(payload.Point); err != nil {
 			return nil, err
 		}
 	}

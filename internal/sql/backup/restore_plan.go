@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -19,7 +20,7 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-const restoreKind = "restore"
+const restoreKind = ddl.RestoreKind
 
 var errRegionChange = pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 	"a region is being added or dropped during the restore")
@@ -90,6 +91,9 @@ func (p *restorePlan) reserveStorage(ctx context.Context, txn kv.Txn) error {
 			p.Keys = append(p.Keys, ddl.ListStorage(p.convertRelation(relation), p.Regions)...)
 		}
 		if p.Point != nil {
+			if txn.GetClusterVersion() >= clusterversion.Version6 {
+				compressManifest(p.Point)
+			}
 			p.Point.ProgressId = editor.AllocateOID()
 			p.Keys = slices.AppendSeq(p.Keys, maps.Values(p.listProgressPrefixes()))
 		}

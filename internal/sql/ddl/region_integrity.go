@@ -42,8 +42,13 @@ func (e *RegionEditor) ListTables(ctx context.Context) (catalog *schema.Catalog,
 	return catalog, layouts, nil
 }
 
-// RollBackChanges ends the online schema changes of all tables. One that had backfilled lost rows must not finish.
+// RollBackChanges ends the online schema changes of all tables, and the restores into the region. One that had written
+// lost rows must not finish.
 func (e *RegionEditor) RollBackChanges(ctx context.Context) error {
+	err := e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) { pgerror.Raise(e.rollBackRestores(ctx, txn, "recovered")) })
+	if err != nil {
+		return err
+	}
 	catalog, _, err := e.ListTables(ctx)
 	if err != nil {
 		return err

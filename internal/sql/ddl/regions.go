@@ -108,6 +108,7 @@ func (e *RegionEditor) Drop(ctx context.Context) error {
 		if state != schema.RegionClosed && state != schema.RegionDropped {
 			return errConcurrentRegionChange
 		}
+		pgerror.Raise(e.rollBackRestores(ctx, txn, "dropped"))
 		txn.RequireExport(e.region, 0) // The deletions that have emptied the region were local commits.
 		return e.Job.MakeIrreversible(ctx, txn)
 	})

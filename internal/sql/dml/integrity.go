@@ -27,6 +27,8 @@ type IntegrityChecker struct {
 	environment *plan.Environment
 	state       *exec.State
 	decoder     *table.Decoder
+	// validators has the constraints of the domains in each column.
+	validators []*exec.Validator
 	// RepairCount is the number of index entries that were written or deleted.
 	RepairCount int
 	// Violations describes each row that violates a constraint. Only the application can correct those.
@@ -48,8 +50,14 @@ func NewIntegrityChecker(environment *plan.Environment, c *exec.Context, target 
 	for i := range w.indexes[1:] {
 		w.indexes[i+1].markIncomplete()
 	}
+	validators := make([]*exec.Validator, len(target.Columns))
+	for ordinal, column := range target.Columns {
+		if validators[ordinal], err = scope.CompileValidator(column.Type); err != nil {
+			return nil, err
+		}
+	}
 	decoder := w.layout.Primary().NewFullDecoder()
-	return &IntegrityChecker{writer: w, environment: environment, state: scope.NewState(c), decoder: decoder}, nil
+	return &IntegrityChecker{writer: w, environment: environment, state: scope.NewState(c), decoder: decoder, validators: validators}, nil
 }
 
 // decodeRow returns the extended row of an entry of the primary index.
@@ -265,7 +273,7 @@ func (c *IntegrityChecker) FindLastUnreservedValue(
 	return nil
 }
 
-// FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, that have a lost enum label, or that
+// FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, also of a domain, that have a lost enum label, or that
 // exceed a type whose widening is lost.
 func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 	for _, pair := range primaryPairs {
@@ -286,6 +294,9 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 		}
 		if err = c.findWrongGeneratedValues(pair.Key, row); err == nil {
 			err = c.checkConstraints(c.state, row, true)
+		}
+		for ordinal := 0; ordinal < len(c.validators) && err == nil; ordinal++ {
+			err = c.validators[ordinal].CheckValue(c.state, row[ordinal], true)
 		}
 		if isRowError(err) {
 			c.addViolation(pair.Key, "violates a constraint: %v", err)

@@ -19,7 +19,7 @@ type DomainCheck struct {
 func (e *DomainCheck) Eval(s *State) (types.Value, error) {
 	value, err := e.Arguments[0].Eval(s)
 	if err == nil {
-		err = e.Validator.checkValue(s, value)
+		err = e.Validator.CheckValue(s, value, false)
 	}
 	return value, err
 }
@@ -41,21 +41,23 @@ type Validator struct {
 
 // DomainCondition is a CHECK constraint of a domain.
 type DomainCondition struct {
-	Name string
+	Name     string
+	NotValid bool
 	Expr
 }
 
-func (v *Validator) checkValue(s *State, value types.Value) (err error) {
+// CheckValue accepts a nil v. A value that isStored is exempt from the conditions that are NotValid.
+func (v *Validator) CheckValue(s *State, value types.Value, isStored bool) (err error) {
 	if v == nil {
 		return nil
 	}
 	if array := value.Array(); array != nil && v.Element != nil {
 		for i := 0; i < len(array.Elements) && err == nil; i++ {
-			err = cmp.Or(v.Element.checkValue(s, array.Elements[i]), s.CheckCancellation())
+			err = cmp.Or(v.Element.CheckValue(s, array.Elements[i], isStored), s.CheckCancellation())
 		}
 	} else if record := value.Record(); record != nil {
 		for i := 0; i < min(len(v.Fields), len(record.Values)) && err == nil; i++ {
-			err = v.Fields[i].checkValue(s, record.Values[i])
+			err = v.Fields[i].CheckValue(s, record.Values[i], isStored)
 		}
 	}
 	if err != nil {
@@ -65,6 +67,9 @@ func (v *Validator) checkValue(s *State, value types.Value) (err error) {
 		return pgerror.New(pgerrcode.NotNullViolation, "domain %s does not allow null values", v.Type)
 	}
 	for _, condition := range v.Conditions {
+		if isStored && condition.NotValid {
+			continue
+		}
 		s.Slots[v.Slot] = value
 		if result, err := condition.Eval(s); err != nil {
 			return err

@@ -125,7 +125,7 @@ func (it *functionIterator) Next() (bool, error) {
 		if generate := it.generators[i]; generate != nil {
 			ok, err := generate(row)
 			for j := 0; j < len(call.Validators) && ok && err == nil; j++ {
-				err = call.Validators[j].checkValue(it.s, row[j])
+				err = call.Validators[j].CheckValue(it.s, row[j], false)
 			}
 			if err != nil {
 				return false, err

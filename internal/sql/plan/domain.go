@@ -28,6 +28,12 @@ func (c *compiler) relabelValue(value exec.Expr, t types.Type) exec.Expr {
 	return c.finishOperation(exec.NewCast(value, t, builtin.Cast{}))
 }
 
+// CompileValidator returns the constraints of the domains in t, or nil.
+func (s *Scope) CompileValidator(t types.Type) (_ *exec.Validator, err error) {
+	defer pgerror.RecoverRaised(&err)
+	return s.getValidator(t), nil
+}
+
 // getValidator returns nil if no constraint applies to the values of t.
 func (c *compiler) getValidator(t types.Type) *exec.Validator {
 	if !t.ContainsDomain() {
@@ -55,7 +61,7 @@ func (c *compiler) compileValidator(t types.Type) *exec.Validator {
 			value: c.setImplicitCollation(newTemporary(domain.BaseType, validator.Slot), domain.Collation),
 		}}}}
 		validator.Conditions = append(mapSlice(domain.Checks, func(check schema.Check) exec.DomainCondition {
-			return exec.DomainCondition{Name: check.Name, Expr: pgerror.Must(scope.CompileStoredCondition(check.Expression))}
+			return exec.DomainCondition{Name: check.Name, NotValid: check.NotValid, Expr: pgerror.Must(scope.CompileStoredCondition(check.Expression))}
 		}), validator.Conditions...)
 	}
 	hasConstraint := validator.NotNull || len(validator.Conditions) > 0
