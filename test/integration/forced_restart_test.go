@@ -107,6 +107,12 @@ CREATE FUNCTION reserve_unit() RETURNS trigger LANGUAGE plpgsql AS
 CREATE TRIGGER before_insert BEFORE INSERT ON orders FOR EACH ROW WHEN (NEW.id >= get_option(1)) EXECUTE FUNCTION reserve_unit();
 CREATE TRIGGER after_insert AFTER INSERT ON orders FOR EACH ROW WHEN (NEW.id >= get_option(2)) EXECUTE FUNCTION reserve_unit();
 CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION reserve_unit();
+CREATE SEQUENCE numbers;
+CREATE PROCEDURE log_and_reserve(n int) LANGUAGE plpgsql AS 'BEGIN PERFORM log_event(n + 1); UPDATE stock SET available = available - get_option(n) WHERE sku = 1; END';
+CREATE TABLE truncated (n int);
+CREATE FUNCTION log_trigger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM log_event(TG_ARGV[0]::int); RETURN NULL; END';
+CREATE TRIGGER before_truncate BEFORE TRUNCATE ON truncated EXECUTE FUNCTION log_trigger(1);
+CREATE TRIGGER after_truncate AFTER TRUNCATE ON truncated EXECUTE FUNCTION log_trigger(2);
 CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
 CREATE TABLE low_parts PARTITION OF parts FOR VALUES FROM (0) TO (5);
 CREATE FUNCTION run_between_writes(statement text, returns_rows bool) RETURNS text LANGUAGE plpgsql AS $$
@@ -131,6 +137,11 @@ DELETE FROM stock; INSERT INTO stock VALUES (1, 50, 1, 0), (2, 50, 1, 0), (3, 0,
 	listRestartRows = `TABLE stock ORDER BY 1; TABLE events ORDER BY 1; TABLE orders ORDER BY 1; TABLE parts ORDER BY 1;
 SELECT id FROM shipments WHERE region = 'us-east' ORDER BY 1`
 )
+
+func alterNewTable(action string) string {
+	return "CREATE TABLE altered (n int); INSERT INTO altered VALUES (1), (2); ALTER TABLE altered " + action +
+		"; TABLE altered ORDER BY n; DROP TABLE altered"
+}
 
 var restartedStatements = []string{
 	// Escrow, and the guarded lock.
@@ -162,6 +173,20 @@ var restartedStatements = []string{
 	"EXECUTE list_stock (log_event(1))",
 	"DO 'BEGIN PERFORM log_event(1); UPDATE stock SET available = available - get_option(1) WHERE sku = 1; END'",
 	"COPY (SELECT log_event(sku) FROM stock) TO STDOUT",
+	"EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF, COSTS OFF) SELECT log_event(1)",
+	"CALL log_and_reserve(log_event(1))",
+	"CREATE TABLE copied AS SELECT log_event(sku) n FROM stock; TABLE copied ORDER BY 1; DROP TABLE copied",
+	"CREATE MATERIALIZED VIEW copied AS SELECT get_option(sku) n FROM stock WITH NO DATA; REFRESH MATERIALIZED VIEW copied; " +
+		"TABLE copied ORDER BY 1; DROP MATERIALIZED VIEW copied",
+	alterNewTable("ADD m int DEFAULT try_log_event(7) CHECK (get_option(1) = 1)"),
+	alterNewTable("ADD m int DEFAULT get_option(3); CREATE INDEX ON altered (falsely_immutable(n))"),
+	alterNewTable("ALTER n TYPE bigint USING log_event(n)"),
+	alterNewTable("ADD CHECK (log_event(n) > 0)"),
+	"TRUNCATE truncated",
+	"INSERT INTO orders VALUES (1, 1), (2, 2); SET CONSTRAINTS ALL IMMEDIATE",
+	"DECLARE c CURSOR WITH HOLD FOR SELECT get_option(sku) FROM stock; FETCH c; FETCH ALL c; CLOSE c",
+	"SELECT setval('numbers', 1); INSERT INTO events SELECT nextval('numbers') + get_option(1) FROM stock",
+	"SELECT set_config('app.n', '1', false); SELECT set_config('app.n', current_setting('app.n') || get_option(sku), false) FROM stock",
 	// Plan choice.
 	"SELECT count(*) FROM offers WHERE category = 1 AND price > get_option(1)",
 	"SELECT count(*) FROM offers WHERE (category = 1 OR falsely_immutable(1) = 2) AND price > 198",
@@ -196,7 +221,7 @@ func TestRestartAtEachReadChangesNoResult(t *testing.T) {
 			return []string{"BEGIN; INSERT INTO events VALUES (100)", statement, "INSERT INTO events VALUES (200); COMMIT"}
 		},
 		"in a function": func(statement string) []string {
-			if strings.HasPrefix(statement, "EXECUTE") || strings.HasPrefix(statement, "COPY") { // A function cannot run these.
+			if strings.HasPrefix(statement, "EXECUTE") || strings.HasPrefix(statement, "COPY") || strings.Contains(statement, "; ") { // A function cannot run these.
 				return []string{"SELECT log_event(100); " + statement}
 			}
 			returnsRows := strings.Contains(statement, "SELECT") || strings.Contains(statement, "RETURNING")
