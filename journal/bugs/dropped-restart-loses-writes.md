@@ -16,9 +16,9 @@ expression without a subquery read no table, so several callers ignored the erro
 The loser of a race for a unique key also discards its statement, and then waits for the key. If that wait timed out, it returned `55P03`. A handler
 caught that and overwrote a confirmed deposit, or failed with `XX000` on a savepoint beyond the end of the write buffer.
 
-**Fix.** The transaction keeps the error ([design](../design/discarded-statements.md)). No caller in the table has changed: its next read or write, or the
+**Fix.** The transaction keeps the error ([design](../design/discarded-statements.md)). No caller in the table had to change: its next read or write, or the
 end of its row, returns the restart, which the client does not see. A handler that would catch an error of a discarded statement restarts it instead.
 
 **Tests.** `TestRestartAtEachReadChangesNoResult` forces a restart at each read of 29 statements, alone, in a block and in a function. On 5dae3ed3, 82 of those
-restarts changed a result. Also `TestDiscardedStatementCannotContinue`, `TestNextStatementAfterADroppedRestartFailsTheTransaction` and
+restarts changed a result. The list has since grown by utility statements. Also `TestDiscardedStatementCannotContinue`, `TestNextStatementAfterADroppedRestartFailsTheTransaction` and
 `TestHandlerOfALostRaceForAKeyKeepsEarlierReadsAndWrites`.

@@ -12,6 +12,7 @@ Models testing 5dae3ed3 found the first five rows, with no fault. The others wer
 | The outputs of a cursor | A function in the select list ran after the cursor's view had closed, and saw later writes | `TestCursorReadsThroughAFunctionAtItsOwnSnapshot` |
 | Escrow | It skipped a `CHECK` that reads other rows, and ran a volatile one for a row that did not exist | `TestEscrowEvaluatesChecksAsALockingUpdateDoes` |
 | Plan choice | It ran the checks of a domain without their slots, and failed with `XX000` | `TestPlanChoiceCallsNoRoutine` |
+| Online schema changes | A job ran the check of a domain that writes, and failed with `25006` | `TestSchemaChangeRunsTheVolatileCheckOfADomain` |
 
 **Cause.** Each site had its own test for an expression that reads nothing, and none knew routines or domains.
 

@@ -82,6 +82,17 @@ func TestEscrowEvaluatesChecksAsALockingUpdateDoes(t *testing.T) {
 	})
 }
 
+// A job cannot run the writes of a function, so these changes must be one transaction.
+func TestSchemaChangeRunsTheVolatileCheckOfADomain(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, "CREATE DOMAIN logged AS int CHECK (log_event(VALUE) >= 0)")
+		for _, action := range []string{"ALTER note TYPE logged", "ADD CHECK (sku::logged > 0)", "ADD rank logged DEFAULT random() * 9"} {
+			servertest.Execute(t, connection, "ALTER TABLE stock "+action)
+			expectResults(t, connection, "SELECT count(*) >= 2 FROM events; DELETE FROM events", "[[t]]")
+		}
+	})
+}
+
 func TestPlanChoiceCallsNoRoutine(t *testing.T) {
 	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		servertest.Execute(t, connection, `CREATE DOMAIN logged AS int CHECK (log_event(VALUE) > 0);

@@ -398,7 +398,7 @@ func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node
 	}
 	pgerror.Raise(err)
 	// Casts depend on the catalog, for reg* types, or on the time and the settings, which schema.Change records.
-	b.needsOneTransaction = b.needsOneTransaction || exec.Contains(value, func(e exec.Expr) bool {
+	b.needsOneTransaction = b.needsOneTransaction || exec.NeedsPlan(value) || exec.Contains(value, func(e exec.Expr) bool {
 		call, ok := e.(*exec.Call)
 		return ok && call.Function.Volatility != builtin.Immutable || dml.UsesObjectNames(e)
 	})

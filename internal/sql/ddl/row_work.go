@@ -51,7 +51,7 @@ func (b *tableBuilder) planRowWork() {
 			// A job has the settings of the session, but not its other state, such as that of currval.
 			condition := b.compileCondition(check.Expression, "CHECK")
 			work.NeedsBackfill = true
-			work.isOnline = work.isOnline && (!exec.IsVolatile(condition) || dml.CanFillOnline(condition))
+			work.isOnline = work.isOnline && (!exec.NeedsPlan(condition) || dml.CanFillOnline(condition))
 		}
 	}
 	for _, key := range target.ForeignKeys {

@@ -40,7 +40,7 @@ func CanFillOnline(value exec.Expr) bool {
 	})
 	return !exec.Contains(withoutDraws, func(e exec.Expr) bool {
 		call, ok := e.(*exec.Call)
-		if !ok && exec.GetOwnEffects(e) != 0 { // The check of a domain calls a routine or a volatile function.
+		if !ok && exec.GetOwnEffects(e).HasAny(builtin.Varies) { // The check of a domain calls a volatile function.
 			return true
 		}
 		return UsesObjectNames(e) || ok && call.Function.Volatility != builtin.Immutable &&
