@@ -80,7 +80,7 @@ func (w *worker) commitBatch(ctx context.Context, keys [][]byte) (*jobspb.Totals
 	sum := new(jobspb.Totals)
 	parts, ctx := errgroup.WithContext(ctx)
 	for partKeys := range slices.Chunk(keys, getPartRowCount(len(keys), attemptCount)) {
-		w.registry.startInGroup(parts, func() error {
+		w.StartInGroup(parts, func() error {
 			totals, err := w.commitBatch(ctx, partKeys)
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -78,9 +78,9 @@ func (r *Registry) recoverPanic(err *error) {
 	}
 }
 
-// startInGroup runs task, with recoverPanic, on a goroutine of group.
-func (r *Registry) startInGroup(group *errgroup.Group, task func() error) {
-	group.Go(func() error { return invariant.RunRecovering(r.config.Logger, "job", task) })
+// StartInGroup runs task on a goroutine of group, to which a panic is an error.
+func (l lease) StartInGroup(group *errgroup.Group, task func() error) {
+	group.Go(func() error { return invariant.RunRecovering(l.registry.config.Logger, "job", task) })
 }
 
 func encodeError(err error) *jobspb.Error {

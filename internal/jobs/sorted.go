@@ -49,7 +49,7 @@ func (w *worker) startSortedBatch(ctx context.Context, batches *errgroup.Group) 
 		buffers.Release(1)
 		return err
 	}
-	w.registry.startInGroup(batches, func() error {
+	w.StartInGroup(batches, func() error {
 		defer buffers.Release(1)
 		for _, index := range list.indexes {
 			if err := w.commitEntries(ctx, index); err != nil {
@@ -71,14 +71,14 @@ func (w *worker) runPaced(
 	start := func(byteCount int, task func() error) error {
 		release, err := w.registry.pacer.admitBatch(ctx, byteCount)
 		if err == nil {
-			w.registry.startInGroup(tasks, func() error {
+			w.StartInGroup(tasks, func() error {
 				defer release()
 				return task()
 			})
 		}
 		return err
 	}
-	w.registry.startInGroup(tasks, func() error { return produce(ctx, start) })
+	w.StartInGroup(tasks, func() error { return produce(ctx, start) })
 	return tasks.Wait()
 }
 

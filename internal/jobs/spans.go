@@ -45,7 +45,7 @@ func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters 
 			home := kvkey.GetPartition(span.Start).Home
 			if !slices.ContainsFunc(e.homes, func(p *homeProgress) bool { return p.home == home }) {
 				progress := e.trackHome(ctx, home)
-				e.registry.startInGroup(homes, func() error { return e.processHome(homeContext, progress, passes) })
+				e.StartInGroup(homes, func() error { return e.processHome(homeContext, progress, passes) })
 			}
 		}
 	}
@@ -103,7 +103,7 @@ type dispatcher struct {
 func (d *dispatcher) startTaskLocked(span *jobspb.Span) {
 	t := &task{span: span}
 	d.progress.tasks[t] = true
-	d.registry.startInGroup(d.tasks, func() error { return d.runTask(t) })
+	d.StartInGroup(d.tasks, func() error { return d.runTask(t) })
 }
 
 func convertSpan(span *jobspb.Span) kvkey.Span {

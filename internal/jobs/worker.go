@@ -167,7 +167,7 @@ func (w *worker) runBatches(ctx context.Context) error {
 	if w.deadline = time.Now().Add(WorkDuration); w.request.IsSorted {
 		start = w.startSortedBatch
 	}
-	w.registry.startInGroup(batches, func() error {
+	w.StartInGroup(batches, func() error {
 		for w.mayReadMore() {
 			if err := start(ctx, batches); err != nil {
 				return err
@@ -198,7 +198,7 @@ func (w *worker) startBatch(ctx context.Context, batches *errgroup.Group) error 
 	}
 	started := &startedBatch{firstKey: keys[0]}
 	w.batches, w.unread.Start = append(w.batches, started), getNextKey(keys[len(keys)-1])
-	w.registry.startInGroup(batches, func() error {
+	w.StartInGroup(batches, func() error {
 		defer release()
 		if err := new(memory.Meter).Add(byteCount); err != nil {
 			return err

@@ -20,7 +20,7 @@ Fault runs and the audit search the logs of real processes for it.
 - A boundary around a whole read under the replica's mutex. A locking read changes the lock table halfway through.
 - Refusing a read as `NotLeader` after a panic. Every replica would run it, and the client would see `58R01` after its timeout.
 
-**Not covered.** The helper goroutines of backups, subscriptions, session locks and notifications.
+**Not covered.** Goroutines that only move bytes for a backup, a subscription, a slot, a session lock or a notification, and a restore from a client's stream.
 
 **Cost.** Three deferred calls in a read.
 

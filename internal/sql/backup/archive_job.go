@@ -132,8 +132,8 @@ func (a *archiver) runChain(ctx context.Context) (err error) {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	expiries := make(chan map[string]clusterid.RegionID, 1)
-	tasks.Go(func() error { return a.deleteExpired(ctx, expiries) })
-	tasks.Go(func() (err error) {
+	a.job.StartInGroup(tasks, func() error { return a.deleteExpired(ctx, expiries) })
+	a.job.StartInGroup(tasks, func() (err error) {
 		defer pgerror.RecoverRaised(&err)
 		for hasExpired := true; ; hasExpired = false {
 			a.writeRound(ctx)

@@ -188,7 +188,7 @@ func (e *exporter) exportFiles(ctx context.Context, txn kv.Txn, work *jobs.SpanW
 		} else if err != nil {
 			return err
 		}
-		upload.Go(func() error {
+		work.StartInGroup(&upload, func() error {
 			var output []byte
 			if len(encoder.payload) > 0 {
 				storedBytes, err := e.writeBeside(ctx, region, marker, e.getFileName(e.plan.ID, file), encoder.payload)

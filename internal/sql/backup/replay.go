@@ -58,7 +58,7 @@ func (i *importer) replayAndFinish(ctx context.Context, job *jobs.Execution) err
 	calls, callContext := errgroup.WithContext(ctx)
 	for _, period := range i.Point.Periods {
 		if prefix := prefixes[clusterid.RegionID(period.Stream.Home)]; prefix != nil {
-			calls.Go(func() error {
+			job.StartInGroup(calls, func() error {
 				return job.CallWorker(callContext, kvkey.GetPartition(prefix).Home, int(period.Stream.Shard), period)
 			})
 		}

@@ -57,7 +57,7 @@ func (w *segmentWriter) addEntry(prefix, keySuffix []byte, row kvrow.Row) error 
 func (w *segmentWriter) startCommit() {
 	pairs := w.pairs
 	w.pairs, w.keys, w.byteCount = make([]kv.Pair, 0, len(pairs)), new(arena.Arena[byte]), 0
-	w.commits.Go(func() error {
+	w.work.StartInGroup(w.commits, func() error {
 		release, err := w.work.AdmitBatch(w.ctx)
 		if err != nil {
 			return err
