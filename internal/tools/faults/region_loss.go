@@ -56,7 +56,9 @@ type regionLossRun struct {
 	// keptThrough holds the timestamp that the recovery of each region has printed.
 	keptThrough        map[string]time.Time
 	hasRecoveryStarted atomic.Bool
-	payments           *durablePayments
+	// mayLackGlobalVoters is set from the start of a global recovery, which leaves no voter in the lost regions.
+	mayLackGlobalVoters atomic.Bool
+	payments            *durablePayments
 	// rebootedNode is zero without RemoveMarkers.
 	rebootedNode int
 	// allowedDoubts has the reasons for which the injected faults may prevent a certificate of zero loss.
@@ -86,7 +88,8 @@ func RunRegionLoss(ctx context.Context, config RegionLossConfig) error {
 	r.start = time.Now()
 	if err := r.runShop(shop.Config{
 		Duration: r.Workload.Duration, Seed: r.Workload.Seed,
-		InjectFaults: func(func(string)) error { return r.destroyAndRecover() },
+		MayRefuseDurability: r.mayLackGlobalVoters.Load,
+		InjectFaults:        func(func(string)) error { return r.destroyAndRecover() },
 		MayHaveLostCommits: func(region string) bool {
 			return !r.requiresZeroLoss() && r.hasRecoveryStarted.Load() && slices.Contains(r.loss.Regions, region)
 		},
@@ -247,9 +250,12 @@ func (r *regionLossRun) startReboot() (finish func()) {
 	return func() {
 		r.record(r.Cluster.Restart(r.rebootedNode), "start node %d", r.rebootedNode)
 		r.err = cmp.Or(r.err, ctxtime.Sleep(r.ctx, operatorDelay))
+		r.mayLackGlobalVoters.Store(true)
 		output, err := r.runRecovery(topology.GlobalName, r.loss.Regions)
 		if r.record(err, "recover the global group"); strings.Contains(output, "Recovered the global group") {
 			r.allowedDoubts = append(r.allowedDoubts, "the global group was lost too")
+		} else {
+			r.mayLackGlobalVoters.Store(false)
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/report"
 )
@@ -73,7 +75,7 @@ func (r *run) recordError(operation string, err error) {
 		r.violations.Addf(wrongResult, "%s: %v", operation, err)
 	case errors.Is(err, errAbandoned):
 		r.failures.Addf(err.Error(), "%s", operation)
-	case client.ClassifyError(err) == client.Unexpected:
+	case client.ClassifyError(err) == client.Unexpected && !r.isAllowedDurabilityRefusal(err):
 		r.violations.Addf(unexpectedError, "%s: %v", operation, err)
 	case errors.Is(err, client.ErrNoConnection):
 		r.failures.Addf("no idle connection", "%s", operation)
@@ -92,6 +94,11 @@ func classifyFailure(err error) report.FailureCause {
 		return report.Refused
 	}
 	return report.OtherFailure
+}
+
+func (r *run) isAllowedDurabilityRefusal(err error) bool {
+	return client.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState &&
+		r.config.MayRefuseDurability != nil && r.config.MayRefuseDurability()
 }
 
 // isDefiniteFailure reports whether err promises that nothing was committed.
