@@ -13,7 +13,7 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-func init() { builtin.Define("pg_export_snapshot() text volatile", exportSnapshot) }
+func init() { builtin.Define("pg_export_snapshot() text volatile irreversible", exportSnapshot) }
 
 // A transaction may export uncheckedExportCount snapshots on a node without memory, and maxExportCount in all.
 const uncheckedExportCount, maxExportCount = 4, 100_000

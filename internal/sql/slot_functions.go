@@ -21,23 +21,24 @@ type slotFunction func(s *Session, node *logical.Node, arguments []types.Value) 
 
 func init() {
 	for _, optional := range []string{"", ", bool", ", bool, bool"} {
-		builtin.DefineSet("pg_create_logical_replication_slot(name, name"+optional+") table slot_name name lsn pg_lsn volatile",
+		builtin.DefineSet("pg_create_logical_replication_slot(name, name"+optional+") table slot_name name lsn pg_lsn volatile irreversible",
 			adaptSlotFunction(createLogicalSlot))
 	}
 	drop := adaptSlotFunction(func(s *Session, node *logical.Node, arguments []types.Value) []types.Value {
 		pgerror.Raise(s.dropSlot(node, arguments[0].Text(), false))
 		return nil
 	})
-	builtin.Define("pg_drop_replication_slot(name) void volatile", func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+	builtin.Define("pg_drop_replication_slot(name) void volatile irreversible", func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
 		_, err := drop(c, arguments)
 		return types.VoidValue, err
 	})
-	builtin.DefineSet("pg_replication_slot_advance(name, pg_lsn) table slot_name name end_lsn pg_lsn volatile", adaptSlotFunction(advanceSlot))
+	builtin.DefineSet("pg_replication_slot_advance(name, pg_lsn) table slot_name name end_lsn pg_lsn volatile irreversible",
+		adaptSlotFunction(advanceSlot))
 	for verb, consumes := range map[string]bool{"get": true, "peek": false} {
 		for infix, dataType := range map[string]string{"": "text", "_binary": "bytea"} {
 			for _, optional := range []string{"", ", text..."} {
 				builtin.DefineSet(fmt.Sprintf("pg_logical_slot_%s%s_changes(name, pg_lsn, int4%s) table lsn pg_lsn xid xid data %s "+
-					"volatile nonstrict", verb, infix, optional, dataType), adaptSlotFunction(newChangeFunction(consumes, infix != "")))
+					"volatile irreversible nonstrict", verb, infix, optional, dataType), adaptSlotFunction(newChangeFunction(consumes, infix != "")))
 			}
 		}
 	}

@@ -465,3 +465,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A restore succeeded without the rows that a region had lost](restore-outlives-its-region.md) | A recovery or drop of a region fails the restores into it |
 | [No restore from the archive of a large schema worked](archive-of-large-schema.md) | The schema in the record of the job is compressed |
 | [A recovery did not list the rows that violate a domain](recovery-omits-domains.md) | The check runs the validated constraints of domains |
+| [An insert of a slot's changes into another region lost them](slot-function-in-forwarded-write.md) | The effect `irreversible` |

@@ -18,6 +18,8 @@ const (
 	// ReadsTables is set if the result depends on the snapshot of the calling statement. A routine that is not volatile has
 	// it even if it is declared immutable. It may also use the connection, which a node without one refuses.
 	ReadsTables
+	// IsIrreversible is set if the statement cannot run again after a call.
+	IsIrreversible
 
 	// AllEffects are those of a function or trigger whose statements are not known.
 	AllEffects = RunsStatements | ChangesSequences | UsesAdvisoryLocks
@@ -25,7 +27,7 @@ const (
 
 var effectNames = map[string]Effects{
 	"changes_sequences": ChangesSequences, "uses_advisory_locks": UsesAdvisoryLocks, "only_varies": Varies,
-	"runs_statements": AllEffects, "notifies": Notifies, "reads_tables": ReadsTables,
+	"runs_statements": AllEffects, "notifies": Notifies, "reads_tables": ReadsTables, "irreversible": IsIrreversible,
 }
 
 // HasAny reports whether e has one of others.

@@ -73,6 +73,9 @@ func findEffects(st *Statement, compiled *exec.Statement) (effects Effects) {
 	if compiled.CallEffects.HasAny(builtin.Notifies) { // The gateway's commit keeps the session's notifications in order.
 		effects &^= IsForwardable | IsSingleUpdate
 	}
+	if compiled.CallEffects.HasAny(builtin.IsIrreversible) { // Each of these may need a second attempt.
+		effects &^= IsForwardable | MaySpeculate | IsSingleUpdate
+	}
 	effects.addIf(RetainsNoRows, isPureQuery && len(compiled.Routines) == 0)
 	effects.addIf(OnlyUsesAdvisoryLocks, hasOnlyLockCalls(st.Node))
 	return effects
