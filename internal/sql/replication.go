@@ -173,6 +173,7 @@ func (s *Session) runCreateSlot(node *logical.Node, command logical.Command) err
 		}
 	case logical.UseSnapshot:
 		s.txn.CallAtEnd(snapshot.Rollback)
+		s.txn.UsesSlotSnapshot = true
 		err = s.txn.ImportSnapshot(snapshot.ReadTimestamp())
 	default:
 		snapshot.Rollback()

@@ -309,3 +309,29 @@ func TestSerialRecordsAndMarkersAreNoRows(t *testing.T) {
 			"t: INSERT: id:100 region:'us-west'", "t: TRUNCATE: (no-flags)")
 	})
 }
+
+func TestSharedSnapshotFailsAStalenessBoundThatItExceeds(t *testing.T) {
+	runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		executeEach(t, cluster.Connect(1), "ALTER ROLE root SET allow_connection_staleness = on")
+		exporter, importer, dumper := cluster.Connect(1), cluster.Connect(2), cluster.Connect(3)
+		executeEach(t, exporter, "CREATE TABLE t (n int)", "BEGIN")
+		importSnapshot := "SET TRANSACTION SNAPSHOT '" + servertest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()") + "'"
+		time.Sleep(3 * time.Second)
+		executeEach(t, importer, "BEGIN", importSnapshot)
+		executeEach(t, dumper, "SET application_name = 'pg_dump'; SET max_staleness = '1s'", "BEGIN", importSnapshot, "SELECT n FROM t")
+		for _, connection := range []*pgx.Conn{importer, exporter} {
+			executeEach(t, connection, "SELECT /*+ max_staleness(10s) */ n FROM t")
+			checkError(t, connection, "SELECT /*+ max_staleness(1s) */ n FROM t", "40001")
+		}
+	})
+}
+
+func TestChangesOfASlotCanBeInsertedInAnotherRegion(t *testing.T) {
+	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		executeEach(t, connection, "CREATE TABLE t (n int); CREATE TABLE audit (id serial PRIMARY KEY, data text)")
+		createTextSlot(t, connection, "s")
+		executeEach(t, connection, "INSERT INTO t VALUES (1)", "INSERT INTO audit (data) SELECT data FROM pg_logical_slot_get_changes('s', NULL, NULL)")
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 3 FROM audit")
+	})
+}

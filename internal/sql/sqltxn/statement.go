@@ -4,7 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
@@ -71,7 +74,20 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
 	err := t.Schema.loadCatalog(start.Staleness, isFirst)
 	t.isSnapshotOutdated = t.isSnapshotOutdated && err != nil
+	if err == nil && start.Staleness > 0 {
+		return t.checkSharedSnapshot(start.Staleness)
+	}
 	return err
+}
+
+// checkSharedSnapshot enforces bound on a snapshot that cannot move. pg_dump and the initial copy of a slot are exempt,
+// since their bound can only be a default of the role or the database.
+func (t *Transaction) checkSharedSnapshot(bound time.Duration) error {
+	isShared := t.hasExportedSnapshot || t.importedSnapshot != 0
+	if !isShared || t.UsesSlotSnapshot || t.IsDumping() || !t.execution.Txn.ExceedsStaleness(bound) {
+		return nil
+	}
+	return pgerror.New(pgerrcode.SerializationFailure, "the exported or imported snapshot is older than max_staleness")
 }
 
 // ContinueStatement starts a statement of the kv.Txn that keeps the schema: the next part of one that began with options.

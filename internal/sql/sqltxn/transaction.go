@@ -89,6 +89,8 @@ type block struct {
 	importedSnapshot hlc.Timestamp
 	endCalls         []func()
 
+	// UsesSlotSnapshot is set if importedSnapshot is that of CREATE_REPLICATION_SLOT.
+	UsesSlotSnapshot bool
 	// IsAdmitted is set once admission control has decided on the transaction.
 	IsAdmitted bool
 	// HasAccessedTables is set once a statement has started to read or write a table, and HasSuspendedQueries
