@@ -200,6 +200,9 @@ func (s *Session) createSlot(
 		slot.Feed.Homes = []clusterid.RegionID{home}
 	}
 	ctx := s.execution.Ctx
+	if err := node.SetKeyEncodings(ctx, &slot, s.getCatalog()); err != nil {
+		return nil, err
+	}
 	hold, err := node.CreateSlot(ctx, s.describeClient(), slot, func() (hlc.Timestamp, error) {
 		snapshot = s.engine.config.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 		snapshot.BeginStatement(s.txn.NewStatementOptions(0))

@@ -466,3 +466,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [No restore from the archive of a large schema worked](archive-of-large-schema.md) | The schema in the record of the job is compressed |
 | [A recovery did not list the rows that violate a domain](recovery-omits-domains.md) | The check runs the validated constraints of domains |
 | [An insert of a slot's changes into another region lost them](slot-function-in-forwarded-write.md) | The effect `irreversible` |
+| [A rewrite moved keys to other shards](key-changes-its-shard.md) | Older slots keep the previous encoding of the key |

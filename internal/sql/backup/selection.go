@@ -161,6 +161,7 @@ func (s *selection) detachRelation(relation *schema.Table) {
 		relation.Indexes[i].Keyspace, relation.Indexes[i].StorageID = 0, 0
 	}
 	relation.RepairState, relation.LastTruncation, relation.CopiedStorageID = schema.RepairState{}, schema.Truncation{}, 0
+	relation.PreviousKeyEncodings = nil
 }
 
 func holdsObjectOIDs(t types.Type) bool {

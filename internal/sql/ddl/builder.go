@@ -56,6 +56,7 @@ func (b *tableBuilder) finish() {
 		b.checkPartitionKey()
 	}
 	b.assignStorage(b.table, b.needsRewrite)
+	b.recordKeyEncoding()
 	if b.needsRewrite && b.IsImplicit {
 		b.table.CopiedStorageID = b.table.PrimaryIndex().StorageID
 	}

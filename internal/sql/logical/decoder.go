@@ -61,6 +61,8 @@ type Decoder struct {
 	stream *feed.Stream
 	// streamed has the indexes that stream selects.
 	streamed changelog.IndexSet
+	// readsAllShards is set once a relation has had a shardEncoding.
+	readsAllShards bool
 	// changes is the rest of the last batch, which had resolved.
 	changes  []feed.Change
 	resolved hlc.Timestamp
@@ -166,9 +168,11 @@ func (d *Decoder) openStream(after hlc.Timestamp, indexes changelog.IndexSet) {
 		d.streamed[index], d.streamed[index.GetOperationIndex()] = true, true
 	}
 	d.changes, d.resolved = nil, after
-	d.stream = d.hold.node.Feeds.Open(feed.Options{
-		After: after, Homes: d.slot.Feed.Homes, Shard: d.slot.Shard, Indexes: d.streamed, SharedIndex: descriptorIndex,
-	})
+	options := feed.Options{After: after, Homes: d.slot.Feed.Homes, Indexes: d.streamed, SharedIndex: descriptorIndex}
+	if !d.readsAllShards {
+		options.Shard = d.slot.Shard
+	}
+	d.stream = d.hold.node.Feeds.Open(options)
 }
 
 // Close releases the stream and the temporary files.
@@ -240,6 +244,7 @@ func (d *Decoder) decodeFirstChange() {
 // applySchemaChange precedes the rows of the current transaction. It reads that again if the stream omits some.
 func (d *Decoder) applySchemaChange() {
 	previous, previousCatalog, indexes := d.relations, d.catalog, changelog.IndexSet{}
+	hadAllShards := d.readsAllShards
 	d.catalogAt, d.hasNewDescriptors = d.txn.timestamp, false
 	d.loadRelations()
 	if history := &d.txn.catalogs; len(history.changes) > 0 {
@@ -252,7 +257,7 @@ func (d *Decoder) applySchemaChange() {
 	}
 	d.relations.addIndexesTo(indexes)
 	for index := range indexes {
-		if !d.streamed[index] {
+		if !d.streamed[index] || d.readsAllShards != hadAllShards {
 			d.openStream(d.txn.timestamp-1, indexes)
 			return
 		}

@@ -97,7 +97,9 @@ func (n *netChanges) addChange(e entry) {
 		if stored == nil {
 			stored = kvrow.NewRow(nil)
 		}
-		t.sendRowChange(r, r.decodeRow(e.key, stored, r.oldRow), nil)
+		if row := r.decodeRow(e.key, stored, r.oldRow); t.decoder.isInShard(r, e.key, row) {
+			t.sendRowChange(r, row, nil)
+		}
 		n.queueNewRow(e, kvkey.Insertion)
 	case e.oldRow == e.newRow, isReplaced && e.newRow.isPresent(): // In the second case, the new storage has the row.
 	case !e.oldRow.isPresent():

@@ -2,6 +2,7 @@ package logical_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,4 +145,51 @@ func TestLargeUpdateOfUniqueKeysStaysAnUpdate(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeyStaysInItsShardAcrossRewrites(t *testing.T) {
+	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		const rowCount = 20
+		connection := cluster.Connect(1)
+		createShard := func(slot, shard string) {
+			executeEach(t, connection, "SET replication_slot_shard = '"+shard+"'")
+			createTextSlot(t, connection, slot)
+		}
+		// listKeys returns the keys of the slot's changes of each table, which repeat their key in the column n.
+		listKeys := func(slot string) string {
+			return servertest.QueryValue[string](t, connection, `SELECT string_agg(key, ',' ORDER BY key) FROM (
+				SELECT substr(data, 14, 1) || substring(data FROM ' n\[integer\]:(\d+)') FROM pg_logical_slot_get_changes($1, NULL, NULL)) s (key)`, slot)
+		}
+		const updateAll = "UPDATE t SET version = version + 1; UPDATE u SET version = version + 1"
+		executeEach(t, connection, `CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE u (n int PRIMARY KEY, version int);
+			CREATE TABLE t (region text, id int, size size, n int, version int, PRIMARY KEY (region, id, size)); CREATE PUBLICATION p FOR ALL TABLES`)
+		createShard("first", "1/2")
+		createShard("second", "2/2")
+		executeEach(t, connection, fmt.Sprintf(`INSERT INTO t SELECT 'eu-west', i, 'large', i, 0 FROM generate_series(1, %d) i;
+			INSERT INTO u SELECT n, 0 FROM t`, rowCount))
+		expected := map[string]string{"first": listKeys("first"), "second": listKeys("second")}
+		for _, change := range []string{
+			"ALTER TABLE t SET (locality = 'regional_by_row', region_column = 'region')",
+			"ALTER TABLE t ALTER id TYPE numeric(10, 2), ALTER size TYPE text; " + updateAll,
+			"ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t ADD PRIMARY KEY (id, size, region)",
+			"SELECT pg_drop_replication_slot('second'); SELECT pg_create_logical_replication_slot('second', 'test_decoding')",
+		} {
+			if executeEach(t, connection, change); !strings.Contains(change, updateAll) {
+				executeEach(t, connection, updateAll)
+			}
+			for slot, keys := range expected {
+				if actual := listKeys(slot); actual != keys {
+					t.Errorf("after %s, slot %s has the keys %s, expected %s", change, slot, actual, keys)
+				}
+			}
+		}
+		createShard("third", "1/3")
+		createShard("fourth", "2/3")
+		createShard("fifth", "3/3")
+		executeEach(t, connection, updateAll)
+		keys := strings.Split(listKeys("third")+","+listKeys("fourth")+","+listKeys("fifth"), ",")
+		if slices.Sort(keys); len(keys) != 2*rowCount || len(slices.Compact(keys)) != 2*rowCount {
+			t.Errorf("the new shards have the keys %s, expected each of %d once", keys, 2*rowCount)
+		}
+	})
 }

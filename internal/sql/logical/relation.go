@@ -23,6 +23,8 @@ type relation struct {
 	// entries has the table's membership in each requested publication. operations is their union.
 	entries    []schema.PublicationEntry
 	operations schema.Operations
+	// shardEncoding is nil unless the slot's shard depends on another encoding of the keys than the stored one.
+	shardEncoding *schema.KeyEncoding
 
 	// The other fields are set by compile.
 	decoder *table.Decoder
@@ -69,8 +71,11 @@ func (d *Decoder) listRelations(catalog *schema.Catalog) relationSet {
 				r.entries, r.operations = append(r.entries, entry), r.operations|publication.Operations
 			}
 		}
-		if len(r.entries) > 0 {
-			relations[getIndexID(candidate)] = r
+		if len(r.entries) == 0 {
+			continue
+		} else if relations[getIndexID(candidate)] = r; d.slot.Shard.Count > 1 {
+			r.shardEncoding = candidate.FindKeyEncoding(d.slot.SkippedKeyEncodings[candidate.OID])
+			d.readsAllShards = d.readsAllShards || r.shardEncoding != nil
 		}
 	}
 	return relations

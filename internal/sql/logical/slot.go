@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"regexp"
 	"strings"
 	"time"
@@ -33,6 +34,8 @@ type SlotState struct {
 	Database    schema.OID
 	Shard       feed.Shard `json:",omitzero"`
 	IsTemporary bool       `json:",omitempty"`
+	// SkippedKeyEncodings has the number of each table's schema.Table.PreviousKeyEncodings that precede the shards.
+	SkippedKeyEncodings map[schema.OID]int `json:",omitempty" version:"6"`
 	// Holder is the last Hold. Only its node knows whether that has ended.
 	Holder HoldID
 }
@@ -227,7 +230,7 @@ func (n *Node) DropOrphanedSlots(ctx context.Context) error {
 		if !isOrphaned {
 			continue
 		}
-		err := n.updateSlot(ctx, slot.Name, func(current *Slot) (bool, error) { return current.SlotState == slot.SlotState, nil })
+		err := n.updateSlot(ctx, slot.Name, func(current *Slot) (bool, error) { return reflect.DeepEqual(current.SlotState, slot.SlotState), nil })
 		if err != nil && pgerror.GetCode(err) != pgerrcode.UndefinedObject {
 			return err
 		}

@@ -183,7 +183,7 @@ func (t *transaction) decodeRows(r *relation, oldEntry, newEntry entry) (oldRow,
 		operation = schema.PublishesDelete
 	}
 	decodeRow := func(key []byte, reference rowReference, row []types.Value) []types.Value {
-		if row = r.decodeRow(key, t.rows.readRow(reference), row); row == nil || !r.publishesRow(operation, row) {
+		if row = r.decodeRow(key, t.rows.readRow(reference), row); row == nil || !r.publishesRow(operation, row) || !t.decoder.isInShard(r, key, row) {
 			return nil
 		}
 		return row

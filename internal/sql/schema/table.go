@@ -73,6 +73,8 @@ type Table struct {
 	// Publications lists those that name the table.
 	Publications    []PublicationEntry `json:",omitempty"`
 	ReplicaIdentity ReplicaIdentity    `json:",omitempty"`
+	// PreviousKeyEncodings has an element for each rewrite that has changed the encoding of the primary key.
+	PreviousKeyEncodings []KeyEncoding `json:",omitzero" version:"6"`
 	// LastTruncation and CopiedStorageID tell a decoder why the primary index has new storage. The latter is from the last
 	// rewrite that was the only statement of its transaction.
 	LastTruncation  Truncation  `json:",omitzero"`
