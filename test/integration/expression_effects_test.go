@@ -103,7 +103,7 @@ func TestPlanChoiceCallsNoRoutine(t *testing.T) {
 		servertest.Execute(t, connection, "ANALYZE offers")
 		for range 2 {
 			expectResults(t, connection, "SELECT count(*) FROM offers WHERE category = 1 AND price > 190::positive", "[[1]]")
-			servertest.Execute(t, connection, "EXPLAIN SELECT * FROM offers WHERE category = 1 AND price > 190::logged LIMIT 3::logged")
+			servertest.Execute(t, connection, "SELECT (SELECT id FROM offers WHERE category = 1 AND price > 190::logged LIMIT 1) FROM stock WHERE sku = 0")
 		}
 		expectResults(t, connection, "TABLE events", "[] SELECT 0")
 	})
