@@ -10,4 +10,4 @@ An online rewrite converted 32,256 rows with one body and 467,744 with the next.
 **Fix.** See [the design](../design/stored-results.md). One rule refuses a change of meaning, restores use the same dependencies, and writers verify the entries that a routine has computed.
 
 **Test.** `stored_results.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestStatementsDuringChange` and `sequence_dependencies.sql` in `internal/sql/ddl`;
-`false_immutable.sql` in `internal/sql/dml`; `TestTableIsNotRestoredWithAnotherDefaultOrCallee`.
+`false_immutable.sql` and `TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction` in `internal/sql/dml`; `TestTableIsNotRestoredWithAnotherDefaultOrCallee`.

@@ -25,7 +25,7 @@ Matching every schema would let one tenant's index block the functions of all ot
 | Fail the `DELETE` | `timestamptz::date` in a wrapper is common, and row expiry would stop |
 | **Verify the entry, and search for it if it is not there** | Chosen. One locking read per batch, and one scan per batch that has a mismatch |
 
-The verification also keeps a row from deleting another row's unique entry. A cast to a domain counts like a routine, since a later constraint can make it fail.
+The verification also keeps a row from deleting another row's unique entry. A random test then showed that a wrongly computed key could free one that the same batch had just claimed, so such a key stays taken. A cast to a domain counts like a routine, since a later constraint can make it fail.
 
 The writer cannot notice an entry whose predicate and key have both changed, a surplus token of a GIN index, or one that an online build has left.
 So readers of an index that calls a routine always read the row too, which also hides the entries that 0.4.0 has left. Such an entry can still hold a unique key,

@@ -123,13 +123,10 @@ func (s *statement) hasSameEffect(original *statement) bool {
 	return true
 }
 
-// listDependencies returns the objects that s changes, the tables whose rows it reads, and what it evaluates for them.
+// listDependencies returns the objects that s changes, and the tables whose rows it reads.
 func (s *statement) listDependencies() []schema.OID {
 	oids := s.editor.ListChanged()
 	for _, work := range append([]*rowWork{cmp.Or(s.rowWork, new(rowWork))}, s.partitionWork...) {
-		if work.source != nil {
-			oids = append(oids, s.base.ListEvaluationDependencies(work.source, copyStoredExpressions(work.source)...)...)
-		}
 		for _, key := range work.EarlyKeys {
 			oids = append(oids, key.Parent)
 		}

@@ -233,7 +233,9 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 		// A batch that only deletes rows claims no keys, and so need not record the free ones.
 		if index.Unique && b.writesNewRows {
 			entry := b.getEntry(b.oldKey)
-			entry.isKnown, entry.isPresent, entry.stored = true, false, nil
+			// If the batch has given oldKey to another row, then oldKey is not this row's, and its entryCheck will fail.
+			isTaken := index.isVerified && !change.isRewrite && entry.isPresent && entry.stored == nil
+			entry.isKnown, entry.isPresent, entry.stored = true, isTaken, nil
 		}
 	}
 	if !hasEntry {

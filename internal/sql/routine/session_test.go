@@ -29,15 +29,15 @@ func checkState(t *testing.T, connection *pgx.Conn, statement, expected string) 
 
 func TestStableCallSeesTheCommitOfThePreviousLockHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
 		holder, waiter := cluster.Connect(1), cluster.Connect(1)
-		servertest.Execute(t, holder, `CREATE TABLE accounts (balance int); INSERT INTO accounts VALUES (100);
-			CREATE FUNCTION get_balance() RETURNS int LANGUAGE sql STABLE AS 'SELECT balance FROM accounts';
+		servertest.Execute(t, holder, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100);
+			CREATE FUNCTION get_balance() RETURNS int LANGUAGE sql STABLE AS 'SELECT balance FROM accounts WHERE id = 1';
 			CREATE FUNCTION lock_balance() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN get_balance(); END'`)
 		servertest.Execute(t, holder, "BEGIN; SELECT pg_advisory_xact_lock(1)")
 		committed := make(chan error)
 		go func() {
-			time.Sleep(2 * time.Second)
+			time.Sleep(300 * time.Millisecond)
 			_, err := holder.Exec(t.Context(), "UPDATE accounts SET balance = 60; COMMIT")
 			committed <- err
 		}()

@@ -102,3 +102,12 @@ ALTER DOMAIN quantity DROP CONSTRAINT positive
 --> ALTER DOMAIN
 INSERT INTO lines (id, amount) VALUES (3, -1), (4, -2)
 --> INSERT 0 2
+
+-- The computed key of the second row is the new key of the first, and is not free for the third.
+TRUNCATE days; INSERT INTO days (id, day) VALUES (1, 0), (4, 5), (7, 10)
+--> TRUNCATE TABLE
+SET test.shift = 1
+--> SET
+DO $$ BEGIN UPDATE days SET day = CASE id WHEN 4 THEN 20 ELSE 5 END; EXCEPTION WHEN unique_violation THEN RAISE NOTICE 'duplicate'; END $$
+--> NOTICE: duplicate
+--> DO

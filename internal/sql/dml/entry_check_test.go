@@ -1,0 +1,53 @@
+package dml_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/server/servertest"
+)
+
+// Whatever the function returns meanwhile, each row has exactly one entry in each index, with its current values.
+func TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west"}, NodesPerRegion: 1, RoundTrip: 2 * time.Millisecond}).Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents SELECT generate_series(0, 9);
+			CREATE FUNCTION shift(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT $1 + current_setting('test.shift')::int $$;
+			CREATE TABLE t (id int PRIMARY KEY, a int, b int REFERENCES parents ON DELETE SET DEFAULT ON UPDATE CASCADE DEFAULT 0, note int,
+				region text DEFAULT 'us-east') WITH (locality = 'regional_by_row', region_column = 'region');
+			CREATE UNIQUE INDEX ON t (shift(a)) INCLUDE (note); CREATE INDEX ON t (shift(b)) INCLUDE (note)`)
+		random := rand.New(rand.NewPCG(1, 2))
+		shapes := []string{
+			"INSERT INTO t VALUES (?, ?, ? % 10, ?), (?, ?, ? % 10, ?) ON CONFLICT DO NOTHING",
+			"INSERT INTO t VALUES (?, ?, 0, ?), (? + 20, ?, 0, ?) ON CONFLICT (id) DO UPDATE SET a = excluded.a, note = excluded.note",
+			"INSERT INTO t VALUES (?, ?, 0, ?) ON CONFLICT (shift(a)) DO UPDATE SET note = excluded.note",
+			"DELETE FROM t WHERE id % 7 = ? % 7", "UPDATE t SET note = ? WHERE id < ?", "UPDATE t SET a = a + 1 WHERE id > ?",
+			"UPDATE t SET id = id + 20, b = 0 WHERE id = ?", "UPDATE t SET region = 'us-west' WHERE id < ?",
+			"WITH deleted AS (DELETE FROM t WHERE id < ? RETURNING *) INSERT INTO t SELECT id, a + 1, b, note FROM deleted",
+			"WITH deleted AS (DELETE FROM parents WHERE id = 1 + ? % 9 RETURNING id) INSERT INTO parents SELECT id FROM deleted",
+		}
+		const listRows = "SELECT coalesce(array_agg((id, note) ORDER BY id)::text, '') FROM t"
+		for range 300 {
+			statement := shapes[random.IntN(len(shapes))]
+			for strings.Contains(statement, "?") {
+				statement = strings.Replace(statement, "?", fmt.Sprint(random.IntN(20)), 1)
+			}
+			servertest.Execute(t, connection, fmt.Sprint("SET test.shift = ", random.IntN(3)))
+			if _, err := connection.Exec(t.Context(), statement); err != nil && servertest.GetSQLState(err) != pgerrcode.UniqueViolation {
+				t.Fatalf("%s: %v", statement, err)
+			}
+			expected := servertest.QueryValue[string](t, connection, listRows)
+			for _, condition := range []string{" WHERE shift(a) BETWEEN 0 AND 999", " WHERE shift(b) BETWEEN 0 AND 999"} {
+				if actual := servertest.QueryValue[string](t, connection, listRows+condition); actual != expected {
+					t.Fatalf("after %s the rows%s are %s, expected %s", statement, condition, actual, expected)
+				}
+			}
+		}
+	})
+}
