@@ -57,7 +57,7 @@ func (s *Session) Bind(binding *Binding) error {
 	target.close()
 	for i, data := range binding.Parameters {
 		t := p.parameterTypes[i]
-		if !t.HasDomain() { // Plans take a value of a domain to satisfy its modifier.
+		if !t.HasDomain() && !t.HasIntervalFields() { // Plans take a value of a domain to satisfy its modifier.
 			t = t.WithoutModifier()
 		}
 		value, err := s.decodeParameter(p, t.StripDomain(), data, binding.ParameterFormats.IsBinary(i))

@@ -100,6 +100,9 @@ func (s *Session) compileArguments(
 			return nil, nil, err
 		}
 		t, _ := s.getCatalog().GetType(parameterTypes[i].GetCatalogOID()) // Its definition may have changed.
+		if parameterTypes[i].HasIntervalFields() {
+			t.Modifier = parameterTypes[i].Modifier
+		}
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
 			return nil, nil, err
 		}

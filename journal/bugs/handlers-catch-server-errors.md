@@ -5,9 +5,10 @@ Found by three models that tested 0.4.0. In 57 of 100 calls that timed out, the 
 
 **Cause.** `IsCatchable` mixed two questions: whether the error is a result of the data, and whether the statement may continue.
 
-**Fix.** The first depends only on the error: classes `40`, `53`, `57` and `58`, corruption and the absent session are never caught, unless `RAISE` made them.
+**Fix.** The first depends only on the error: a handler catches only what `pgerror.GetOrigin` attributes to the statement or to a lock, and never the absent session.
 If the statement was interrupted, `RunInSubtransaction` returns the interruption instead of the error.
 
 **Cost.** A handler can no longer substitute a value for an unreachable region's.
 
 **Test.** `TestStatementTimeoutEndsNestedStatementsDespiteAHandler`, `TestUnreachableRegionEndsARoutine`, and `differences.sql` in `internal/sql/routine`.
+The mutation that lets a handler catch everything now uses the second test, since a discarded statement is retried even if its conflict is caught.

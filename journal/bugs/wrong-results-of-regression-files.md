@@ -6,6 +6,8 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | --- | --- | --- |
 | With a GIN index, `$.a == null` matched no row | The literal's token included its text, and that of a stored null has none. Stored entries are right | `inverted_indexes.sql` |
 | A parameter of a domain over `varchar(2)` stored `USA`, or was truncated | `Bind` dropped the modifier, and an untyped parameter took an explicit cast | `TestParameterOfADomainGetsItsModifier`, `domains.sql` |
+| `prices = '{1.26}'` missed a row of a domain's array, and `5` for a domain over `interval minute` was 0. Found by a model that tested the previous fix | The input was read as the base type, without the modifier | Both of those |
+| `ARRAY[...]` of a domain over an array gave two dimensions | The constructor lacked the documented refusal | `unsupported.sql` |
 | `EXECUTE ... INTO` and `OFFSET` skipped calls of a volatile function | The first stopped after one row, and the second preceded the projection | `visibility.sql` |
 | An uncorrelated call in a correlated `ROWS FROM` ran for each outer row | All calls were opened again | `visibility.sql` |
 | `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |

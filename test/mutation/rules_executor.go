@@ -17,7 +17,9 @@ var executorMutations = []mutation{
 	{"sql/routine", "TestScripts", "sql/dml/pass.go", "RestrictTo(source.Owner)", "RestrictTo(0)"},
 	{"sql/routine", "TestScripts", "sql/sqltxn/savepoint.go", "target.deferredKeyCount, target.deferredTriggers\n", "target.deferredKeyCount, nil\n"},
 	{"sql/routine", "TestScripts", "sql/executor/host.go", "h.Settings.Replace(values, committed)", "_, _ = values, committed"},
-	{"sql/executor", "TestNestedConflictRetriesTheOuterStatement", "sql/executor/nested.go",
-		"hasCode && !isConflict && !pgerror.IsRetryable(err) && ", "(hasCode || isConflict || err != nil) && "},
+	{"sql/routine", "TestUnreachableRegionEndsARoutine", "sql/executor/nested.go", "origin := pgerror.GetOrigin(err)", "origin := pgerror.FromStatement"},
+	{"sql/executor", "TestStatementTimeoutEndsNestedStatementsDespiteAHandler", "sql/executor/nested.go", "return nil, interruption", "return nil, err"},
+	{"sql/routine", "TestScripts", "sql/executor/nested.go", " && !x.Call.NeedsView", ""},
+	{"sql/dml", "TestScripts", "sql/dml/batch.go", "if b.entryChecks != nil {", "if false {"},
 	{integrationPackage, "TestForwardedStatementsAfterAReportAreFresh", "sql/forward/report.go", "w.executor.Txn.FinishCommit()", ""},
 }

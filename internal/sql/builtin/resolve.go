@@ -192,7 +192,11 @@ func isPolymorphic(t types.Type) bool { return t.Info().Kind == types.NullKind }
 
 // polymorphicBinding holds the element types of the anyelement and anycompatible families, and the type
 // of the anyarray arguments, which may be a vector.
-type polymorphicBinding struct{ element, compatible, array types.Type }
+type polymorphicBinding struct {
+	element, compatible, array types.Type
+	// domainArray is set if array is that of a domain. An untyped argument then is input of the domain.
+	domainArray types.Type
+}
 
 func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorphicBinding, ok bool) {
 	var compatible []types.Type
@@ -208,7 +212,9 @@ func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorp
 			if binding.array.OID != 0 && !binding.array.Is(argument) {
 				return binding, false
 			}
-			binding.array = argument.Base()
+			if binding.array = argument.Base(); argument.HasDomain() && !argument.IsDomain() {
+				binding.domainArray = argument
+			}
 		}
 		if isPolymorphicArray(parameter) {
 			argument = argument.Element()
@@ -257,6 +263,8 @@ func instantiateFunction(f Function, arguments []types.Type) (*Function, error) 
 		parameters[i] = f.getParameter(i)
 		if parameters[i].Is(types.Any) && isUnknown(argument) && f.Name != "pg_typeof" {
 			parameters[i] = types.Text
+		} else if parameters[i].Is(types.AnyArray) && isUnknown(argument) && binding.domainArray.OID != 0 {
+			parameters[i] = binding.domainArray
 		} else if parameters[i].Is(types.Any) && argument.HasDomain() {
 			parameters[i] = argument
 		} else if parameters[i].Is(types.Any) || parameters[i].Is(argument) && !parameters[i].HasDomain() {

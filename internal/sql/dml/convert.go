@@ -43,7 +43,7 @@ func isRowError(err error) bool {
 	code := pgerror.GetCode(err)
 	_, isInvalid := errors.AsType[plan.InvalidExpressionError](err)
 	return isInvalid || pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
-		pgerrcode.IsProgramLimitExceeded(code) || pgerrcode.IsPLpgSQLError(code)
+		pgerrcode.IsProgramLimitExceeded(code) || pgerror.IsRaised(err) || pgerrcode.IsPLpgSQLError(code)
 }
 
 // isTransientError reports whether a repetition may avoid err, which then says nothing about a row or an expression.

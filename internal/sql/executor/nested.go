@@ -137,15 +137,11 @@ func (x *Executor) RunInSubtransaction(body func() error) (caught, err error) {
 // IsCatchable reports whether err is a result of the statement and its data. Any other error is a signal of the server:
 // a handler would turn it into a result that depends on a fault, on the load, or on where the statement runs.
 func (x *Executor) IsCatchable(err error) bool {
-	failure, hasCode := errors.AsType[*pgerror.Error](err)
 	_, isConflict := errors.AsType[*kv.ConflictError](err)
 	_, absenceError := x.GetConnection()
-	if !hasCode || isConflict || errors.Is(err, absenceError) || errors.Is(err, context.Cause(x.Context.Ctx)) {
+	if err == nil || isConflict || errors.Is(err, absenceError) || errors.Is(err, context.Cause(x.Context.Ctx)) {
 		return false
 	}
-	return failure.IsRaised || !isServerSignal(failure.Code)
-}
-
-func isServerSignal(code string) bool {
-	return slices.Contains([]string{"40", "53", "57", "58"}, code[:2]) || code == pgerrcode.DataCorrupted || code == pgerrcode.IndexCorrupted
+	origin := pgerror.GetOrigin(err)
+	return origin == pgerror.FromStatement || origin == pgerror.FromLock
 }

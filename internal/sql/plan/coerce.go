@@ -44,7 +44,7 @@ func ResolveType(resolver *schema.Resolver, name *pg_query.TypeName) (types.Type
 		return t, err
 	}
 	if t.IsDomain() && t.IsArray() {
-		return t, pgerror.Unsupported("an array of a domain over an array")
+		return t, errArrayOfArrayDomain
 	}
 	return types.ArrayOf(t)
 }
@@ -117,6 +117,7 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if context == builtin.Implicit && value.Type().IsExactly(target) && !target.Is(types.Unknown) {
 		return value
 	}
+	value = c.applyIntervalFields(value, target)
 	converted := c.tryCoerceToBase(value, target.StripDomain(), c.chooseBaseContext(value, target, context))
 	switch {
 	case converted != nil && target.ContainsDomain():
@@ -125,6 +126,21 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 		return c.relabelValue(converted, target)
 	}
 	return converted
+}
+
+// applyIntervalFields reads an untyped value with the fields of a domain over interval, which decide the unit of a bare number.
+func (c *compiler) applyIntervalFields(value exec.Expr, target types.Type) exec.Expr {
+	if !target.HasDomain() || !target.HasIntervalFields() || !value.Type().Is(types.Unknown) {
+		return value
+	}
+	base := target.StripDomain()
+	if parameter, isParameter := value.(*exec.Parameter); isParameter && c.statement.ParameterTypes[parameter.Index].Is(types.Unknown) {
+		c.statement.ParameterTypes[parameter.Index] = base
+		c.statement.InexactParameters = append(c.statement.InexactParameters, parameter.Index)
+	} else if literal, isLiteral := value.(*exec.Constant); isLiteral && base.IsArray() && !literal.Value.IsNull() {
+		return exec.NewConstant(base, pgerror.Must(types.ParseText(nil, base, literal.Value.Text())))
+	}
+	return value
 }
 
 // chooseBaseContext returns the context of the cast of value to the type that underlies target. The input function of a

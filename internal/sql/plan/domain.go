@@ -88,3 +88,5 @@ func (c *compiler) checkResultDomains(function *builtin.Function, result exec.Ex
 	}
 	return c.checkDomains(result, result.Type())
 }
+
+var errArrayOfArrayDomain = pgerror.Unsupported("an array of a domain over an array")

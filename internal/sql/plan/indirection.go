@@ -25,7 +25,11 @@ func (s *Scope) bindArray(array *pg_query.A_ArrayExpr, elementType types.Type) e
 		if len(elements) == 0 {
 			s.raiseAt(array.Location, pgerrcode.IndeterminateDatatype, "cannot determine type of empty array")
 		}
-		return s.newArray(s.unifyTypes("ARRAY", elements), elements)
+		common := s.unifyTypes("ARRAY", elements)
+		if common.IsDomain() && common.IsArray() {
+			pgerror.Raise(errArrayOfArrayDomain)
+		}
+		return s.newArray(common, elements)
 	}
 	if slices.ContainsFunc(elements, func(element exec.Expr) bool { return element.Type().IsArray() }) {
 		elementType = pgerror.Must(types.ArrayOf(elementType))

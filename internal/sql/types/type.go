@@ -69,6 +69,11 @@ func (t Type) IsExactly(other Type) bool {
 // Base returns t without its modifier and its domain.
 func (t Type) Base() Type { return t.WithoutModifier().StripDomain() }
 
+// HasIntervalFields reports whether t, or its element type, is an interval with a modifier.
+func (t Type) HasIntervalFields() bool {
+	return t.Modifier != NoModifier && (t.Is(Interval) || t.Element().Is(Interval))
+}
+
 // WithoutModifier returns t as messages name it.
 func (t Type) WithoutModifier() Type {
 	t.Modifier = NoModifier

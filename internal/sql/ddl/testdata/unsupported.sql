@@ -53,3 +53,7 @@ CREATE TABLE padded (name text);
 --> CREATE TABLE
 CREATE UNIQUE INDEX ON padded (name bpchar_ops);
 --> ERROR 0A000: a unique index with operator class bpchar_ops on type text is not supported
+CREATE DOMAIN id_list AS int[]
+--> CREATE DOMAIN
+SELECT ARRAY['{1,2}'::id_list]
+--> ERROR 0A000: an array of a domain over an array is not supported

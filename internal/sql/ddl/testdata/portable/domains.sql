@@ -317,3 +317,17 @@ SELECT '{USA}'::country_code[]
 --> ERROR 22001: value too long for type character varying(2)
 SELECT 'USA'::country_code
 --> US
+CREATE DOMAIN rounded AS numeric(4, 1) CHECK (VALUE > 0)
+--> CREATE DOMAIN
+SELECT '{1.26}'::rounded[] = '{1.26}', '{1.26}' <@ '{1.3,2}'::rounded[]
+--> t | t
+SELECT '{1.26}'::rounded[] = '{-1}'
+--> ERROR 23514: value for domain rounded violates check constraint "rounded_check"
+CREATE DOMAIN minutes AS interval minute
+--> CREATE DOMAIN
+SELECT '{5}'::minutes[], '{5}'::interval minute[], '5'::minutes
+--> {00:05:00} | {00:00:00} | 00:05:00
+PREPARE cast_minutes AS SELECT $1::minutes
+--> PREPARE
+EXECUTE cast_minutes('5')
+--> 00:05:00
