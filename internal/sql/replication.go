@@ -116,7 +116,7 @@ func (s *Session) dispatchReplicationCommand(_ *step, command logical.Command) (
 	}
 	switch command.Name {
 	case logical.IdentifySystem:
-		s.identifySystem(node)
+		err = s.identifySystem(node)
 	case logical.CreateSlot:
 		err = s.runCreateSlot(node, command)
 	case logical.DropSlot:
@@ -132,16 +132,35 @@ func (s *Session) writeOneRow(columns []exec.Column, row []types.Value) {
 	s.client.WriteRow(&s.execution.Env, columns, nil, row)
 }
 
-func (s *Session) identifySystem(node *logical.Node) {
+func (s *Session) identifySystem(node *logical.Node) error {
+	position, err := s.waitForCurrentLSN(node)
+	if err != nil {
+		return err
+	}
 	hash := fnv.New64a()
 	hash.Write([]byte(s.engine.config.ClusterID))
 	columns := newTextColumns("systemid", "timeline", "xlogpos", "dbname")
-	row := newTextRow(strconv.FormatUint(hash.Sum64()>>1, 10), "", getCurrentLSN(node).String(), s.database.Name)
+	row := newTextRow(strconv.FormatUint(hash.Sum64()>>1, 10), "", position.String(), s.database.Name)
 	columns[1].Type, row[1] = types.Int4, types.NewInt(1)
 	s.writeOneRow(columns, row)
+	return nil
 }
 
-// getCurrentLSN returns a position after every commit that has been acknowledged.
+// waitForCurrentLSN returns a position for the client: after every acknowledged commit, and before each that begins
+// later. The calls of one statement share it, so that a query of many rows waits once.
+func (s *Session) waitForCurrentLSN(node *logical.Node) (logical.LSN, error) {
+	request := &s.txn.Request
+	if request.SettledTimestamp == 0 || s.execution.Depth > 0 {
+		timestamp := getCurrentLSN(node).GetResolved()
+		if err := node.WaitUntilSettled(s.execution.Ctx, timestamp); err != nil {
+			return 0, err
+		}
+		request.SettledTimestamp = timestamp
+	}
+	return logical.GetEndLSN(request.SettledTimestamp), nil
+}
+
+// getCurrentLSN returns a position after every commit that has been acknowledged. It lies in the future.
 func getCurrentLSN(node *logical.Node) logical.LSN {
 	clock := node.Feeds.Host.Clock
 	return logical.GetEndLSN(max(clock.Now(), clock.GetUncertaintyLimit()))

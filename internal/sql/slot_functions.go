@@ -45,7 +45,8 @@ func init() {
 	builtin.Define("pg_current_wal_lsn pg_current_wal_insert_lsn pg_current_wal_flush_lsn() pg_lsn volatile only_varies",
 		func(c *builtin.Context, _ []types.Value) (_ types.Value, err error) {
 			defer pgerror.RecoverRaised(&err)
-			return getCurrentLSN(pgerror.Must(pgerror.Must(getSession(c)).engine.getLogicalNode())).ToValue(), nil
+			s := pgerror.Must(getSession(c))
+			return pgerror.Must(s.waitForCurrentLSN(pgerror.Must(s.engine.getLogicalNode()))).ToValue(), nil
 		})
 	registerSlotView("pg_catalog.pg_replication_slots", "slot_name name, plugin name, slot_type text, datoid oid, database name, "+
 		"temporary bool, active bool, active_pid int4, xmin xid, catalog_xmin xid, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, "+

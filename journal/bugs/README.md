@@ -467,3 +467,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery did not list the rows that violate a domain](recovery-omits-domains.md) | The check runs the validated constraints of domains |
 | [An insert of a slot's changes into another region lost them](slot-function-in-forwarded-write.md) | The effect `irreversible` |
 | [A rewrite moved keys to other shards](key-changes-its-shard.md) | Older slots keep the previous encoding of the key |
+| [The current LSN covered commits that had yet to begin](current-lsn-in-the-future.md) | It is returned once it has settled |

@@ -180,3 +180,24 @@ func TestVersionIsInactiveUntilEveryNodeHasSavedIt(t *testing.T) {
 		c.expectVersions("6 6")
 	})
 }
+
+func TestSlotContinuesThroughTheActivationOfOperationRecords(t *testing.T) {
+	runUpgradeTest(t, func(t *testing.T, c *upgradeCluster) {
+		const insertAndDelete = "INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9"
+		servertest.Execute(t, c.Connect(1), "CREATE UNLOGGED TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
+		servertest.Execute(t, c.Connect(1), "SELECT pg_create_logical_replication_slot('s', 'test_decoding')")
+		c.installRelease(newRelease, 1, 2, 3)
+		open := c.Connect(2)
+		servertest.Execute(t, open, "INSERT INTO t VALUES (1); "+insertAndDelete)
+		servertest.Execute(t, open, "BEGIN; INSERT INTO t VALUES (2)")
+		testutil.RequireNoError(t, c.finalizeUpgrade())
+		time.Sleep(time.Second)
+		servertest.Execute(t, open, "UPDATE t SET id = 3 WHERE id = 2; COMMIT")
+		servertest.Execute(t, open, insertAndDelete)
+		const expected = "INSERT: 1,INSERT: 2,UPDATE: old-key: 2 new-tuple: 3,INSERT: 9,DELETE: 9"
+		if actual := servertest.QueryValue[string](t, open, `SELECT string_agg(replace(substr(data, 17), 'id[integer]:', ''), ',')
+			FROM pg_logical_slot_get_changes('s', NULL, NULL) WHERE data LIKE 'table%'`); actual != expected {
+			t.Errorf("the slot has %s, expected %s", actual, expected)
+		}
+	})
+}

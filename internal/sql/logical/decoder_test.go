@@ -335,3 +335,15 @@ func TestChangesOfASlotCanBeInsertedInAnotherRegion(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 3 FROM audit")
 	})
 }
+
+func TestCurrentLSNSeparatesEarlierCommitsFromLaterOnes(t *testing.T) {
+	runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		executeEach(t, connection, "CREATE TABLE t (n int)")
+		createTextSlot(t, connection, "s")
+		executeEach(t, connection, "INSERT INTO t VALUES (1)")
+		position := servertest.QueryValue[string](t, connection, "SELECT min(pg_current_wal_lsn())::text FROM generate_series(1, 100)")
+		executeEach(t, connection, "INSERT INTO t VALUES (2)", "SELECT pg_replication_slot_advance('s', '"+position+"')")
+		checkChanges(t, connection, "s", "t: INSERT: n:2")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
 
@@ -22,6 +23,8 @@ type Request struct {
 	HasEndedTransaction, HasCommittedPart bool
 	// Receipt is set for a statement that another gateway has forwarded.
 	Receipt *kv.Receipt
+	// SettledTimestamp, unless zero, is the result of the statement's last pg_current_wal_lsn().
+	SettledTimestamp hlc.Timestamp
 	History
 }
 
