@@ -87,12 +87,24 @@ func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
 }
 
 // The lost reservations of line exceed what the recovery skips, and their rows are kept.
+func TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows(t *testing.T) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, "CREATE TABLE invoices (amount int, number bigserial, line smallserial)")
+		loseGlobalEntries(t, cluster, "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)")
+		recoverPartially(t, cluster, `Recovered region us-east.\nSequence \S+invoices_line_seq has skipped to the value 5000 .*\nIndex`)
+		servertest.Execute(t, connection, "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)")
+		expectTrue(t, connection, "SELECT count(DISTINCT line) = 10000 FROM invoices")
+	})
+}
+
+// An advance to the explicit value would leave too few.
 func TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows(t *testing.T) {
 	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE invoices (amount int, number bigserial, line smallserial)")
-		loseGlobalEntries(t, cluster, "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)")
-		recoverPartially(t, cluster, `Recovered region us-east.\nSequence \S+invoices_line_seq has not reached the value 5000 .*\nIndex`)
-		servertest.Execute(t, cluster.Connect(3), "SELECT setval('invoices_line_seq', 5000)")
+		loseGlobalEntries(t, cluster, "INSERT INTO invoices (line) VALUES (30000)")
+		recoverPartially(t, cluster, `Recovered region us-east.\nSequence \S+invoices_line_seq has not reached the value 30000 .*\nIndex`)
+		servertest.Execute(t, cluster.Connect(3), "SELECT setval('invoices_line_seq', 30000)")
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), `has its quorum.\nIndex`)
 	})
 }

@@ -10,9 +10,8 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-// findLaggingSequences reports each sequence that has yet to return a value of the column that owns it. A kept row can
-// have that value from a reservation that a recovery of the global group has lost. It can also be an explicit value, so
-// the sequence stays as it is.
+// findLaggingSequences advances or reports each sequence that has yet to return a value of the column that owns it. A kept
+// row can have that value from a reservation that a recovery of the global group has lost.
 func (c *IntegrityCheck) findLaggingSequences(ctx context.Context, e *RegionEditor) error {
 	catalog, layouts, err := e.ListTables(ctx)
 	if err != nil || catalog.GetRecoveryID() == 0 {
@@ -31,10 +30,16 @@ func (c *IntegrityCheck) findLaggingSequences(ctx context.Context, e *RegionEdit
 			if err := c.runPasses(ctx, e, []integrityPass{pass}, nil); err != nil {
 				return err
 			}
-			if last.IsCalled {
-				c.Report(fmt.Sprintf("Sequence %s has not reached the value %d in %s. Use setval, or it will return stored values.",
-					catalog.GetFullName(relation), last.LastValue, catalog.GetFullName(layout.Table)))
+			if !last.IsCalled {
+				continue
 			}
+			format := "Sequence %s has not reached the value %d in %s. Use setval, or it will return stored values."
+			if isAdvanced, err := table.SkipStoredValues(ctx, e.manager.store, relation, last); err != nil {
+				return err
+			} else if isAdvanced {
+				format = "Sequence %s has skipped to the value %d in %s."
+			}
+			c.Report(fmt.Sprintf(format, catalog.GetFullName(relation), last.LastValue, catalog.GetFullName(layout.Table)))
 		}
 	}
 	return nil

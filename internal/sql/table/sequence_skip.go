@@ -127,3 +127,16 @@ func SkipLostValues(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, re
 	}
 	return nil
 }
+
+// SkipStoredValues advances the sequence relation to last, unless that takes over half of its remaining values: last may
+// be an explicit key near its bound. It reports whether the sequence has reached last.
+func SkipStoredValues(ctx context.Context, store kv.Store, relation *schema.Table, last SequencePosition) (hasReached bool, _ error) {
+	sequence, sequences := relation.Sequence, NewSequences(store, new(schema.Cache))
+	defer sequences.Close()
+	err := sequences.SetValueIf(ctx, SequenceCall{Relation: relation}, last, func(stored SequencePosition) bool {
+		isBehind := last.IsAfter(stored, sequence)
+		hasReached = !isBehind || countSteps(sequence, last.LastValue) >= countSteps(sequence, stored.ClampLastValue(sequence))/2
+		return isBehind && hasReached
+	})
+	return hasReached, err
+}
