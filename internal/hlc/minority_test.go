@@ -21,13 +21,14 @@ func stepInMinority(clock *Clock, skew time.Duration, trustedCount uint32) {
 	}
 }
 
+// The clock is confirmed after each step, but serves only at the time of the quorum.
 func TestMinorityConfirmsCorrectionOfItsStepBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := NewClock(100 * time.Millisecond)
 		for _, skew := range []time.Duration{0, -2 * time.Second, 0} {
 			stepInMinority(clock, skew, 0)
-			if err := clock.Check(); err != nil {
-				t.Errorf("with skew %v, Check returned %v", skew, err)
+			if err := clock.Check(); !clock.IsTrusted() || (err == nil) != (skew == 0) {
+				t.Errorf("with skew %v, Check returned %v and IsTrusted %t", skew, err, clock.IsTrusted())
 			}
 		}
 	})

@@ -98,6 +98,10 @@ func (c *Clock) Check() error {
 	if err := c.checkErrorBoundLocked(); err != nil {
 		return err
 	}
+	if c.isBehindQuorum.Load() { // The leases that this node has were measured on the clocks of the quorum.
+		return pgerror.New(pgerror.RegionUnavailable,
+			"the clock of this node has stepped back by %v, and cannot be compared with those of most global voters", c.quorumBase.Sub(c.stepBase))
+	}
 	if wait := max(c.floor.Sub(physical), time.Until(c.waitEnd)); wait > 0 {
 		return pgerror.New(pgerror.RegionUnavailable,
 			"the clock of this node must advance by %v to pass the timestamps and leases that it may have issued", wait)

@@ -208,12 +208,41 @@ func TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock(t *testing.T) {
 				if test.skew == 0 {
 					bound = "30s"
 				}
-				_, err := cluster.Connect(1).Exec(t.Context(),
-					"/*+ max_staleness("+bound+") */ SELECT count(*) FROM products", pgx.QueryExecModeSimpleProtocol)
+				reader, err := cluster.TryConnect(t.Context(), 1)
+				if err == nil {
+					defer reader.Close(t.Context())
+					_, err = reader.Exec(t.Context(), "/*+ max_staleness("+bound+") */ SELECT count(*) FROM products", pgx.QueryExecModeSimpleProtocol)
+				}
 				if test.skew == 0 && err != nil || test.skew != 0 && !strings.Contains(fmt.Sprint(err), "58R01") {
 					t.Errorf("the read with a bound of %s and a skew of %v ended with %v", bound, test.skew, err)
 				}
 			})
 		})
 	}
+}
+
+// The clocks of the first region pass through the rest of its read leases again, after the leader has stopped waiting for those.
+func TestS24StepBackInACutRevivesNoReadLease(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{NodesPerRegion: 2})
+		reader, writer := cluster.Connect(1), cluster.Connect(5)
+		servertest.Execute(t, writer, "CREATE TABLE products (id int PRIMARY KEY) WITH (locality = 'global')")
+		servertest.Execute(t, reader, "SET unavailable_timeout = '100ms'")
+		time.Sleep(2 * time.Second)
+		cluster.Isolate(1, 2)
+		cluster.clocks[1].SetSkew(-12 * time.Second)
+		cluster.clocks[2].SetSkew(-12 * time.Second)
+		time.Sleep(4 * time.Second)
+		servertest.Execute(t, writer, "INSERT INTO products VALUES (1)")
+		for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if _, err := reader.Exec(t.Context(), "SELECT FROM products"); servertest.GetSQLState(err) != "58R01" {
+				t.Fatalf("a read in the cut-off region ended with %v, expected 58R01", err)
+			}
+		}
+		cluster.Network.Heal()
+		cluster.clocks[1].SetSkew(0)
+		cluster.clocks[2].SetSkew(0)
+		servertest.WaitUntilTrue(t, reader, time.Minute, "SELECT count(*) = 1 FROM products")
+	})
 }
