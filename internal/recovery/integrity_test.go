@@ -184,3 +184,22 @@ func TestS20RowsThatViolateADomainAreListed(t *testing.T) {
 		requireOutput(t, cluster, 1, options, `Row \(1\).*check`, `Row \(2\).*null`, "violate a constraint: 2")
 	})
 }
+
+func TestS20RecoveryCallsTheFunctionsOfATableInAnotherDatabase(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), "CREATE DATABASE shop")
+		connection, options := cluster.ConnectToDatabase(1, "shop"), acceptPartial("eu-west")
+		servertest.Execute(t, connection, createUsers+`INSERT INTO users VALUES (1, 'a', 30), (2, 'b', -1);
+			CREATE FUNCTION add(a int, b int) RETURNS int IMMUTABLE LANGUAGE sql RETURN a + b;
+			CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN add(n, n); END$$;
+			CREATE FUNCTION draw() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN twice(2); END$$`)
+		options.Backup = takeBackup(t, connection, "")
+		for _, change := range []string{"DELETE FROM users WHERE id = 2", "CREATE INDEX ON users (twice(age))",
+			"ALTER TABLE users ADD CHECK (twice(age) > 0)", "ALTER TABLE users ADD drawn int NOT NULL DEFAULT draw()"} {
+			servertest.Execute(t, connection, change)
+		}
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, options, `Row \(2\).*check`, "violate a constraint: 1")
+		expectTrue(t, connection, "SELECT drawn = 4 FROM users WHERE twice(age) = 60")
+	})
+}

@@ -9,7 +9,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
@@ -32,7 +32,7 @@ type RecoveryRequest struct {
 	// Authorize checks the session against the newest roles that the node has by now.
 	Authorize func() error
 	// Session evaluates the expressions of the table rewrites that the recovery repeats.
-	Session *exec.Context
+	Session ddl.OperatorSession
 }
 
 // RecoveryHandler runs the request of a superuser.
@@ -86,7 +86,7 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 	logger := s.engine.config.Logger.With("user", s.loginRole.Name, "region", request.Name)
 	request.Report = s.reportLine
 	request.Authorize = s.authorizeRecovery
-	request.Session = s.execution
+	request.Session = ddl.OperatorSession{Sessions: jobSessions{s.engine}, State: s.describeSession()}
 	err = s.engine.config.Recover(s.execution.Ctx, request)
 	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss,
 		"accepts_partial_transactions", request.AcceptsPartialTransactions, "error", err)

@@ -135,7 +135,7 @@ func NewEngine(config Config) *Engine {
 	e.configureNode()
 	e.schemaChanges = ddl.NewManager(ddl.Config{
 		Store: config.Store, Catalogs: &e.node.Catalogs, Logger: config.Logger, Jobs: config.Jobs, Sessions: jobSessions{e},
-		Routines: e.node.Routines, GetGlobalFenceTime: config.GetGlobalFenceTime,
+		GetGlobalFenceTime: config.GetGlobalFenceTime,
 	})
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,

@@ -469,3 +469,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A rewrite moved keys to other shards](key-changes-its-shard.md) | Older slots keep the previous encoding of the key |
 | [The current LSN covered commits that had yet to begin](current-lsn-in-the-future.md) | It is returned once it has settled |
 | [A recovery left a sequence behind the rows that it kept](sequence-behind-kept-rows.md) | The check advances it, unless that takes most of its range |
+| [A backup during a recovery restored a broken index as valid](backup-during-repair.md) | The restored table still awaits its repair |
+| [A recovery could not call user-defined functions](recovery-cannot-call-functions.md) | Its expressions run in a copy of the session, in the database of their table |
+| [A step back in a cut-off region revived its read leases](step-back-revives-read-lease.md) | Stale reads and commits; such a clock now serves nothing |

@@ -281,3 +281,16 @@ func (c *Cluster) Connect(id clusterid.NodeID) *pgx.Conn {
 	c.t.Cleanup(func() { connection.Close(context.Background()) })
 	return connection
 }
+
+// ConnectToDatabase is Connect for the database name.
+func (c *Cluster) ConnectToDatabase(id clusterid.NodeID, name string) *pgx.Conn {
+	c.t.Helper()
+	config := c.Connect(id).Config()
+	config.Database = name
+	connection, err := pgx.ConnectConfig(c.t.Context(), config)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
+}

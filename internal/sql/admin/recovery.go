@@ -18,7 +18,6 @@ import (
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
-	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/topology"
@@ -43,7 +42,7 @@ type Recovery struct {
 	// Authorize is sql.RecoveryRequest.Authorize.
 	Authorize func() error
 	// Session is sql.RecoveryRequest.Session.
-	Session *exec.Context
+	Session ddl.OperatorSession
 
 	region  clusterid.RegionID
 	catalog *schema.Catalog

@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"testing"
@@ -144,16 +143,4 @@ func readTable(t *testing.T, cluster *servertest.Cluster, name string) (relation
 		return nil
 	})
 	return relation
-}
-
-func connectToDatabase(t *testing.T, cluster *servertest.Cluster, name string) *pgx.Conn {
-	t.Helper()
-	config := cluster.Connect(1).Config()
-	config.Database = name
-	connection, err := pgx.ConnectConfig(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { connection.Close(context.Background()) })
-	return connection
 }

@@ -66,6 +66,9 @@ func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupReq
 	} else {
 		report(plan.files.summarize().Describe("Restored " + l.formatURL()))
 	}
+	for _, line := range plan.describeRepairs() {
+		report(line)
+	}
 	return nil
 }
 

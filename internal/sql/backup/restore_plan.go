@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -126,7 +127,10 @@ func (p *restorePlan) listTables() []*schema.Table {
 func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 	relation := schema.Clone(original)
 	relation.Locality.Partition = p.convertPartition(relation.Locality.Partition)
-	relation.RepairState = schema.RepairState{} // A backup has no entries of an unrepaired index.
+	relation.RepairState = schema.RepairState{}
+	for _, home := range p.listUnrepairedHomes(original) {
+		relation.RepairState.UnrepairedHomes = append(relation.RepairState.UnrepairedHomes, p.convertPartition(kvkey.Partition{Home: home}).Home)
+	}
 	for i, index := range original.Indexes {
 		converted := &relation.Indexes[i]
 		converted.Keyspace, converted.StorageID = p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID]
@@ -141,6 +145,22 @@ func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 		relation.Sequence.StateID = schema.NewRandomID()
 	}
 	return relation
+}
+
+// listUnrepairedHomes returns the homes of the backup in which a recovery had yet to repair the indexes of original.
+func (p *restorePlan) listUnrepairedHomes(original *schema.Table) []clusterid.RegionID {
+	return slices.DeleteFunc(slices.Clone(original.RepairState.UnrepairedHomes), p.manifest.isExcluded)
+}
+
+// describeRepairs returns a line for each restored table and region that needs that repair.
+func (p *restorePlan) describeRepairs() (lines []string) {
+	for _, relation := range p.listTables() {
+		for _, home := range p.listUnrepairedHomes(relation) {
+			lines = append(lines, fmt.Sprintf("Warning: a recovery had not yet repaired %s. Its indexes are unusable until: regionsql region recover %s --accept-data-loss",
+				p.manifest.Catalog.GetFullName(relation), p.manifest.getRegionName(home)))
+		}
+	}
+	return lines
 }
 
 // nameHomeRegion gives relation, whose locality is converted, a home_region if the default in this cluster is another region.

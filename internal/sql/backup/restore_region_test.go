@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/testutil"
 )
 
@@ -34,4 +37,23 @@ func TestRestoreFailsIfARegionOfItsRowsIsRecoveredOrDropped(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoredIndexThatAwaitedItsRepairIsNotUsedBeforeIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, threeRegions), newLocation(t)
+		servertest.Execute(t, source.Connect(1), `CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')`)
+		store, users := source.GetStore(1), readTable(t, source, "users")
+		testutil.RequireNoError(t, ddl.NewRegionEditor(store, new(schema.Cache), clusterid.PrimaryRegion).
+			PrepareForRecoveredRows(t.Context(), []schema.OID{users.OID}, nil))
+		testutil.RequireNoError(t, backUpTo(t, source.Connect(1), location))
+		target := servertest.Start(t, threeRegions)
+		operator := target.Connect(1)
+		testutil.RequireNoError(t, restoreFrom(t, operator, location, nil))
+		_, err := operator.Exec(t.Context(), "INSERT INTO users VALUES (2, 'a')")
+		expectMessage(t, err, "has not been repaired")
+		_, err = target.Recover(t.Context(), 1, servertest.RecoverOptions{Name: "us-east", AcceptsDataLoss: true})
+		testutil.RequireNoError(t, err)
+		expectTrue(t, operator, "SELECT id = 1 FROM users WHERE email = 'a'")
+	})
 }

@@ -57,6 +57,9 @@ func (s *Service) RestoreStream(ctx context.Context, input io.Reader, warn func(
 	isLoaded := false
 	err = s.Jobs.RunAttached(ctx, schema.NewRandomID(), defineJob, func(job *jobs.AttachedJob) (err error) {
 		r.job = job
+		for _, line := range r.describeRepairs() {
+			warn(line)
+		}
 		if err := r.ensurePartitions(ctx); err != nil {
 			return err
 		}

@@ -312,7 +312,9 @@ func (s *selection) areTypesCompatible(old, current types.Type) bool {
 	if a.Class == types.DomainClass {
 		oldDomain, domain := s.source.GetTypeDescriptor(a.OID).(*schema.UserType).Domain, s.editor.GetTypeDescriptor(b.OID).(*schema.UserType).Domain
 		return s.areTypesCompatible(a.BaseType, b.BaseType) && oldDomain.NotNull == domain.NotNull &&
-			slices.EqualFunc(oldDomain.Checks, domain.Checks, func(x, y schema.Check) bool { return x.Expression == y.Expression && x.NotValid == y.NotValid })
+			slices.EqualFunc(oldDomain.Checks, domain.Checks, func(x, y schema.Check) bool {
+				return schema.ReplaceOIDsInText(x.Expression, s.resolveOID) == y.Expression && x.NotValid == y.NotValid
+			})
 	}
 	return slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool {
 		return x.ID == y.ID && x.Name == y.Name && s.areTypesCompatible(x.Type, y.Type)

@@ -50,7 +50,7 @@ func TestDatabaseIsRestoredBesideItsOriginal(t *testing.T) {
 		expectTrue(t, original, "SELECT count(*) = 0 FROM report")
 		servertest.Execute(t, original, "DROP SCHEMA sales CASCADE; DROP SCHEMA public CASCADE")
 
-		restored := connectToDatabase(t, cluster, "copy")
+		restored := cluster.ConnectToDatabase(1, "copy")
 		expectTrue(t, restored, orderChecks...)
 		expectTrue(t, restored, "SELECT count(*) = 2 FROM report", "INSERT INTO sales.users (region) VALUES ('us-east') RETURNING id > 2")
 		expectTrue(t, restored, "SELECT count = 2 FROM summary")
@@ -185,5 +185,19 @@ func TestRestoredTableKeepsItsHomeUnderAnotherPrimaryRegion(t *testing.T) {
 		testutil.RequireNoError(t, restoreFrom(t, target, location, &jobspb.Selection{Database: "defaultdb", Tables: []string{"notes"}}))
 		servertest.Execute(t, target, "ALTER TABLE notes SET (fillfactor = 90)")
 		expectTrue(t, target, "SELECT bool_and(home_region = 'us-east') FROM regionsql.ranges WHERE table_name = 'notes'")
+	})
+}
+
+func TestSecondTableSharesARestoredDomainThatCallsAFunction(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, source, `CREATE FUNCTION is_positive(n int) RETURNS bool IMMUTABLE LANGUAGE sql RETURN n > 0;
+			CREATE DOMAIN quantity AS int CHECK (is_positive(VALUE)); CREATE TABLE a (n quantity); CREATE TABLE b (n quantity)`)
+		testutil.RequireNoError(t, backUpTo(t, source, location))
+		target := servertest.Start(t, singleNode).Connect(1)
+		for _, name := range []string{"a", "b"} {
+			testutil.RequireNoError(t, restoreFrom(t, target, location, &jobspb.Selection{Database: "defaultdb", Tables: []string{name}}))
+		}
+		expectTrue(t, target, "SELECT count(*) = 1 FROM pg_type WHERE typname = 'quantity'")
 	})
 }

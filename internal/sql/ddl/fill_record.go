@@ -11,7 +11,6 @@ import (
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/dml"
-	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -151,11 +150,12 @@ func (r *Fill) replaceRestartedSequences(catalog *schema.Catalog) {
 }
 
 // ConvertRows is dml.Conversion.ConvertRows for fill, in a copy of session.
-func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, fill *Fill, pairs []kv.Pair,
-	onFailure func(dml.ConversionFailure)) ([]kv.Pair, []string, error) {
+func (e *RegionEditor) ConvertRows(ctx context.Context, session OperatorSession, fill *Fill, pairs []kv.Pair,
+	onFailure func(dml.ConversionFailure)) (_ []kv.Pair, _ []string, err error) {
+	defer pgerror.RecoverRaised(&err)
 	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
-	environment, execution := e.manager.newRootContext(ctx, session, txn, fill.Catalog, fill.Source)
+	environment, execution := session.newContext(ctx, txn, fill.Catalog, fill.Source)
 	// The argument of pg_get_serial_sequence may name the table without its namespace.
 	environment.SearchPath = []string{fill.Catalog.GetNamespace(fill.Source.Namespace).Name}
 	execution.Catalog = environment.NewResolver()

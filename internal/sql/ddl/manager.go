@@ -35,7 +35,6 @@ type Config struct {
 	Logger   *slog.Logger
 	Jobs     *jobs.Registry
 	Sessions Sessions
-	Routines plan.RoutineLinker
 	// GetGlobalFenceTime, unless nil, identifies the last recovery of the global group.
 	GetGlobalFenceTime func() hlc.Timestamp
 }

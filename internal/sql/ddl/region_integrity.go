@@ -8,9 +8,12 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"google.golang.org/protobuf/proto"
+
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
@@ -74,7 +77,7 @@ type integrityPass struct {
 // IntegrityCheck follows a loss of rows or of schema changes. It takes no lock but on the entries that it repairs.
 type IntegrityCheck struct {
 	// Session evaluates the tables' expressions.
-	Session *exec.Context
+	Session OperatorSession
 	// Report receives each row that violates a constraint.
 	Report func(line string)
 	// StartedAt precedes the first repair.
@@ -171,7 +174,7 @@ func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
 
 // checkNextPage shrinks pass.span by the entries that it has checked.
 func (e *RegionEditor) checkNextPage(
-	ctx context.Context, session *exec.Context, pass *integrityPass,
+	ctx context.Context, session OperatorSession, pass *integrityPass,
 ) (checker *dml.IntegrityChecker, err error) {
 	m, scans := e.manager, make([]kv.Scan, 1)
 	err = m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
@@ -179,8 +182,7 @@ func (e *RegionEditor) checkNextPage(
 		if !schema.Equal(catalog.GetDescriptor(pass.relation.OID), pass.relation) {
 			pgerror.Raise(errChangedTable)
 		}
-		environment, execution := m.newRootContext(ctx, session, txn, catalog, pass.relation)
-		defer execution.Host.RestrictTo(pass.relation.Owner)()
+		environment, execution := session.newContext(ctx, txn, catalog, pass.relation)
 		checker = pgerror.Must(dml.NewIntegrityChecker(environment, execution, pass.relation))
 		scans[0] = kv.Scan{Span: pass.span, Limit: integrityPageRows}
 		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}))
@@ -193,17 +195,21 @@ func (e *RegionEditor) checkNextPage(
 	return checker, err
 }
 
-// newRootContext returns what the expressions of relation need, with a copy of session.
-func (m *Manager) newRootContext(
-	ctx context.Context, session *exec.Context, txn kv.Txn, catalog *schema.Catalog, relation *schema.Table,
+// OperatorSession is the session of a recovery's command, which may be in any database.
+type OperatorSession struct {
+	Sessions Sessions
+	State    *jobspb.Session
+}
+
+// newContext returns what the expressions of relation need: a copy of s in its database, with its owner's privileges.
+func (s OperatorSession) newContext(
+	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, relation *schema.Table,
 ) (*plan.Environment, *exec.Context) {
-	database := catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
-	environment := &plan.Environment{
-		Catalog: catalog, Database: database.Name, User: schema.RootRoleOID, Regions: m.getRegions(catalog),
-		Routines: m.config.Routines,
-	}
-	execution := *session
-	execution.Ctx, execution.Txn = ctx, txn
-	execution.Regions, execution.Catalog = environment.Regions, environment.NewResolver()
-	return environment, &execution
+	state := proto.CloneOf(s.State)
+	state.Database, state.SessionRole, state.Role = catalog.GetNamespace(relation.Namespace).Database, schema.RootRoleOID, 0
+	environment, execution, err := s.Sessions.NewContext(ctx, state, catalog)
+	pgerror.Raise(err)
+	execution.Txn = txn
+	execution.Host.RestrictTo(relation.Owner) // The copy is discarded afterwards.
+	return environment, execution
 }

@@ -114,6 +114,9 @@ type conversionSession struct {
 	recorded   fillSession
 }
 
+// Unwrap lets a user-defined function find its executor.
+func (s *conversionSession) Unwrap() builtin.Session { return s.Session }
+
 // GetSetting implements builtin.Session.
 func (s *conversionSession) GetSetting(name string) (string, error) {
 	if value, isRecorded := s.conversion.settings[name]; isRecorded {

@@ -104,7 +104,11 @@ func New(node *Node, connection Connection) *Executor {
 
 // FromContext returns the executor that runs the function which has c, or nil if there is none.
 func FromContext(c *builtin.Context) *Executor {
-	if session, ok := c.Session.(*functionSession); ok {
+	session := c.Session
+	if wrapper, isWrapper := session.(interface{ Unwrap() builtin.Session }); isWrapper {
+		session = wrapper.Unwrap()
+	}
+	if session, ok := session.(*functionSession); ok {
 		return session.executor
 	}
 	return nil

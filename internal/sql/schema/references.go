@@ -59,25 +59,28 @@ func visitValues(value reflect.Value, visit func(pointer any) bool) {
 // ReplaceOIDs returns a copy of descriptor in which replace has been applied to each nonzero OID: its own, those of its
 // parts, and those to which it or its stored expressions refer.
 func ReplaceOIDs(descriptor Descriptor, replace func(OID) OID) Descriptor {
+	descriptor = Clone(descriptor)
+	visitValues(reflect.ValueOf(descriptor), func(pointer any) bool {
+		if oid, isOID := pointer.(*OID); isOID && *oid != 0 {
+			*oid = replace(*oid)
+		} else if text, isText := pointer.(*string); isText {
+			*text = ReplaceOIDsInText(*text, replace)
+		}
+		return true
+	})
+	return Clone(descriptor) // This derives the unstored fields of types again.
+}
+
+// ReplaceOIDsInText is ReplaceOIDs for one stored expression.
+func ReplaceOIDsInText(text string, replace func(OID) OID) string {
 	replaceNumber := func(number string) string {
 		if oid, err := strconv.ParseUint(number, 10, 32); err == nil && oid != 0 {
 			return strconv.Itoa(int(replace(OID(oid))))
 		}
 		return number
 	}
-	descriptor = Clone(descriptor)
-	visitValues(reflect.ValueOf(descriptor), func(pointer any) bool {
-		if oid, isOID := pointer.(*OID); isOID && *oid != 0 {
-			*oid = replace(*oid)
-		} else if text, isText := pointer.(*string); isText {
-			*text = relationLiteral.ReplaceAllStringFunc(*text, func(literal string) string {
-				return decimalNumber.ReplaceAllStringFunc(literal, replaceNumber)
-			})
-			*text = ReplaceRoutineNames(*text, func(oid OID, name string) string { return FormatRoutineQualifier(replace(oid)) + "." + name })
-		}
-		return true
-	})
-	return Clone(descriptor) // This derives the unstored fields of types again.
+	text = relationLiteral.ReplaceAllStringFunc(text, func(literal string) string { return decimalNumber.ReplaceAllStringFunc(literal, replaceNumber) })
+	return ReplaceRoutineNames(text, func(oid OID, name string) string { return FormatRoutineQualifier(replace(oid)) + "." + name })
 }
 
 // ListTexts returns the strings of descriptor that may be stored expressions.
