@@ -58,3 +58,20 @@ func TestPointReadsOfWideRowsStream(t *testing.T) {
 			"SELECT id, length(body) FROM documents WHERE tenant = 1 FOR UPDATE")
 	})
 }
+
+func TestScansOfManyWideRowsAreDivided(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		connection := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1}).Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE documents (tenant int, id int, body text, PRIMARY KEY (tenant, id));
+			INSERT INTO documents SELECT n, 1, repeat('x', 400000) FROM generate_series(1, 130) n`)
+		time.Sleep(10 * time.Second)
+		for _, suffix := range []string{"", "FOR UPDATE"} {
+			query := `SELECT sum(length(body))::int FROM
+				(SELECT body FROM documents WHERE tenant = ANY (ARRAY(SELECT generate_series(1, 130))) ` + suffix + ") selected"
+			if length := servertest.QueryValue[int](t, connection, query); length != 130*400000 {
+				t.Errorf("%s returned %d, expected %d", query, length, 130*400000)
+			}
+		}
+	})
+}

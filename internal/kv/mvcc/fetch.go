@@ -24,7 +24,7 @@ const (
 	minProbedKeys = 256
 )
 
-// ErrTooLarge reports that the stored rows of several keys exceed Fetched.MaxRowBytes.
+// ErrTooLarge reports that the stored rows of several keys or cursors exceed Fetched.MaxRowBytes.
 var ErrTooLarge = errors.New("mvcc: the fetched rows are too large")
 
 type storedRow struct {
@@ -49,7 +49,7 @@ type storedPage struct {
 type Fetched struct {
 	// Memory holds the fetched rows, and the results of Get and Scan.
 	Memory protocol.ReadMemory
-	// MaxRowBytes, unless zero, bounds the sum of the rows that are fetched by key. It exceeds any single row.
+	// MaxRowBytes, unless zero, bounds the sum of the fetched rows, apart from the last page. It exceeds any single row.
 	MaxRowBytes int
 
 	// skipLimit is the argument of the last SetSkipLimit. It outlasts Reset, so it bounds emptySince after every Fetch.
@@ -150,6 +150,9 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
 	fetched.emptySpanEpoch = t.emptySpans.epoch.Load()
 	for _, cursor := range cursors {
+		if fetched.isTooLarge() {
+			return ErrTooLarge // Each page has at least one row, however wide that is.
+		}
 		if pinned == nil {
 			cursor = fetched.skipEmptySpan(&t.emptySpans, cursor, timestamp)
 		}
@@ -275,6 +278,7 @@ func (f *Fetched) addPair(key []byte, row kvrow.Row, timestamp hlc.Timestamp) bo
 	f.pairs = append(f.pairs, storedPair{slices.Clip(data[:len(key)]), storedRow{data[len(key):], timestamp}})
 	f.builder.remainingRows--
 	f.builder.remainingBytes -= len(data)
+	f.rowBytes += len(data)
 	return !f.builder.isFull()
 }
 

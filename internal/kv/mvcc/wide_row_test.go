@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -171,4 +172,21 @@ func TestLargeCaptureWaitsForDiskSpace(t *testing.T) {
 		t.Fatalf("got error %v and LacksSpace %t, expected neither", err, log.LacksSpace())
 	}
 	checkChangeLog(t, log, expected, bucketWidth)
+}
+
+func TestFetchOfManyCursorsIsBounded(t *testing.T) {
+	table := openTable(t)
+	storeWideRows(t, table)
+	var cursors []protocol.Cursor
+	for index := range keyCount {
+		cursors = append(cursors, protocol.Cursor{Span: kvkey.Span{Start: newKey(index), End: newKey(index + 1)}, Limit: 1})
+	}
+	fetched := Fetched{MaxRowBytes: 2 * wideRowBytes}
+	if err := table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp); !errors.Is(err, ErrTooLarge) || len(fetched.pairs) != 2 {
+		t.Errorf("fetched %d rows with error %v, expected 2 and ErrTooLarge", len(fetched.pairs), err)
+	}
+	whole := protocol.Cursor{Span: kvkey.PrefixSpan(testPrefix), Limit: keyCount}
+	if err := table.Fetch(&fetched, nil, []protocol.Cursor{whole}, hlc.MaxTimestamp); err != nil {
+		t.Errorf("a single cursor, which cannot be divided, got %v", err)
+	}
 }

@@ -16,6 +16,8 @@ const (
 	maxSpanCount = 512
 	// maxLevelCount bounds the work for any keys. Evenly spread ones need 26 levels for a billion rows.
 	maxLevelCount = 96
+	// maxScanBytes is what one call of a ScanFunc should return. A page has at least one row, however wide that is.
+	maxScanBytes = 16 << 20
 )
 
 // ScanFunc is kv.Txn.Scan. Its calls need not share a snapshot.
@@ -40,6 +42,7 @@ func takeSample[Rows any](spans []kvkey.Span, scan ScanFunc, convertRows func([]
 	result := sample[Rows]{weight: 1}
 	// With a fixed seed, all nodes draw the same sample of the same rows.
 	random := rand.New(rand.NewPCG(0, 0))
+	reader := pageReader{scan: scan}
 	for level := 0; level < maxLevelCount && len(spans) > 0; level++ {
 		if len(spans) > maxSpanCount {
 			spans = keepRandomHalf(random, spans)
@@ -47,7 +50,7 @@ func takeSample[Rows any](spans []kvkey.Span, scan ScanFunc, convertRows func([]
 			result.weight *= 2
 		}
 		var err error
-		spans, err = readFirstPages(spans, scan, func(pairs []kv.Pair) {
+		spans, err = reader.readLevel(spans, func(pairs []kv.Pair) {
 			result.pages = append(result.pages, page[Rows]{string(pairs[0].Key), convertRows(pairs)})
 		})
 		if err != nil {
@@ -69,17 +72,37 @@ func keepRandomHalf[T any](random *rand.Rand, elements []T) (kept []T) {
 	return kept
 }
 
+// pageReader sizes its calls of scan by the widest pages so far.
+type pageReader struct {
+	scan         ScanFunc
+	maxSpanBytes int
+}
+
+// readLevel is readFirstPages for any number of spans.
+func (r *pageReader) readLevel(spans []kvkey.Span, visit func([]kv.Pair)) (halves []kvkey.Span, _ error) {
+	for len(spans) > 0 {
+		count := min(max(maxScanBytes/(r.maxSpanBytes+1), 1), len(spans))
+		added, err := r.readFirstPages(spans[:count], visit)
+		if err != nil {
+			return nil, err
+		}
+		halves, spans = append(halves, added...), spans[count:]
+	}
+	return halves, nil
+}
+
 // readFirstPages visits the first page of each of spans, and returns the halves of what remains of them.
-func readFirstPages(spans []kvkey.Span, scan ScanFunc, visit func([]kv.Pair)) (halves []kvkey.Span, err error) {
+func (r *pageReader) readFirstPages(spans []kvkey.Span, visit func([]kv.Pair)) (halves []kvkey.Span, err error) {
 	scans := make([]kv.Scan, 0, 2*len(spans))
 	for _, span := range spans {
 		scans = append(scans, kv.Scan{Span: span, Limit: pageRowCount}, kv.Scan{Span: span, Limit: 1, Reverse: true})
 	}
-	if err := scan(scans); err != nil {
+	if err := r.scan(scans); err != nil {
 		return nil, err
 	}
 	for pair := range slices.Chunk(scans, 2) {
 		forward, backward := pair[0], pair[1]
+		r.maxSpanBytes = max(r.maxSpanBytes, countBytes(forward.Pairs)+countBytes(backward.Pairs))
 		if len(forward.Pairs) > 0 {
 			visit(forward.Pairs)
 		}

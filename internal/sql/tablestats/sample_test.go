@@ -160,3 +160,23 @@ func TestPacedScansUseABoundedShareOfTheTime(t *testing.T) {
 		expectWithin(t, "the busy share", busyTime.Seconds()/time.Since(startTime).Seconds(), 0.02, 1.05)
 	})
 }
+
+func TestSampleOfWideRowsReadsFewAtATime(t *testing.T) {
+	const rowCount = 2000
+	index, row := newSortedKeys(rowCount, func(row int) []types.Value { return listIntegers(row) }), make([]byte, 256<<10)
+	estimate, err := EstimateBytes([]kvkey.Span{kvkey.PrefixSpan(nil)}, func(scans []kv.Scan) error {
+		byteCount, err := 0, index.scan(scans)
+		for _, scan := range scans {
+			for i := range scan.Pairs {
+				scan.Pairs[i].Row, byteCount = row, byteCount+len(row)
+			}
+		}
+		if byteCount > maxScanBytes {
+			t.Fatalf("one call returns %d bytes, expected at most %d", byteCount, maxScanBytes)
+		}
+		return err
+	})
+	if count := int(estimate) / len(row); err != nil || count != rowCount {
+		t.Errorf("the estimate is the size of %d rows with the error %v, expected %d", count, err, rowCount)
+	}
+}
