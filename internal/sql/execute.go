@@ -50,6 +50,8 @@ type completion struct {
 	command     string
 	rowCount    int64
 	isSuspended bool
+	// storedRowCount is that of CREATE TABLE AS, whose command includes it.
+	storedRowCount int64
 	// staleTimestamp is the read timestamp of a bounded-stale query.
 	staleTimestamp hlc.Timestamp
 	// unfinished runs after the commit.

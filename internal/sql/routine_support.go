@@ -93,8 +93,8 @@ func (c connection) RunUtility(nested *executor.Statement, variables plan.Variab
 	}
 	inner := &statement{utility: findUtility(node)}
 	inner.Statement.Statement, inner.Variables = nested.Statement, variables
-	_, err = inner.utility.run(s, &step{prepared: &prepared{statement: inner}})
-	return result, err
+	outcome, err := inner.utility.run(s, &step{prepared: &prepared{statement: inner}})
+	return executor.UtilityResult{RowCount: outcome.storedRowCount}, err
 }
 
 // fetchStoredRows runs FETCH or MOVE on cursor, which a routine has opened.

@@ -193,7 +193,7 @@ func (s *Session) trySchemaChange(st *step, node *pg_query.Node) (completion, er
 		}
 		s.writeNotice(severity, notice)
 	}
-	return completion{command: change.Tag, rowCount: NoRowCount, unfinished: change.Unfinished}, nil
+	return completion{command: change.Tag, rowCount: NoRowCount, storedRowCount: change.RowCount, unfinished: change.Unfinished}, nil
 }
 
 // newQueryRunner returns the ddl.Request.RunQuery of st.

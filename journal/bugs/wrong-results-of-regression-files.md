@@ -12,4 +12,5 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | An uncorrelated call in a correlated `ROWS FROM` ran for each outer row | All calls were opened again | `visibility.sql` |
 | `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |
 | `pg_typeof(NULL)` was `text` | Each untyped argument for `any` became text | `catalogs.sql` |
+| `ROW_COUNT` was 0 after `CREATE TABLE AS`. Found while fixing the others | A nested utility statement dropped its count | `visibility.sql` |
 | `has_table_privilege` was true for `pg_authid` | All virtual tables counted as readable. Reading it was refused correctly | `catalogs.sql` |

@@ -99,7 +99,10 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	b.setParameters(into.Options, nil)
 	b.finish()
 	if !into.SkipData {
-		s.runQuery = func() { s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query)) }
+		s.runQuery = func() {
+			s.result.RowCount = s.loadQuery(created, query)
+			s.result.Tag = fmt.Sprintf("SELECT %d", s.result.RowCount)
+		}
 	}
 }
 

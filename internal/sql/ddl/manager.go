@@ -116,8 +116,10 @@ type TableLocker func(txn kv.Txn, relations []schema.OID) error
 
 // Result is the outcome of Execute.
 type Result struct {
-	Tag     string
-	Notices []*pgerror.Error
+	Tag string
+	// RowCount is the number in the Tag of CREATE TABLE AS.
+	RowCount int64
+	Notices  []*pgerror.Error
 	// ChangedRelations existed before the statement, which altered or dropped them.
 	ChangedRelations []schema.OID
 	// LockedRelations adds the existing parents of the foreign keys that it added or dropped.

@@ -147,6 +147,8 @@ type UtilityResult struct {
 	// Columns is nil unless the statement returns rows.
 	Columns []exec.Column
 	Rows    [][]types.Value
+	// RowCount is the number of rows that CREATE TABLE AS has stored.
+	RowCount int64
 }
 
 // IsPlanned reports whether package plan compiles statement.

@@ -297,7 +297,7 @@ func (a *activation) runUtility(s *site, visit rowVisitor) (result outcome) {
 		variables.Constants = append(variables.Constants, exec.NewConstant(s.parameterTypes[i], value))
 	}
 	ran := pgerror.Must(x.RunNestedUtility(s.statement, variables))
-	if a.query = nil; ran.Columns != nil {
+	if a.query, result.rowCount = nil, ran.RowCount; ran.Columns != nil {
 		result = outcome{rowType: newRowType(ran.Columns), rowCount: int64(len(ran.Rows))}
 	}
 	for _, row := range ran.Rows {
