@@ -3,6 +3,7 @@
 Found by two models that tested 0.4.0. After `CREATE OR REPLACE FUNCTION`, `ALTER TYPE ... ADD ATTRIBUTE` or a change of `TimeZone`, a `DELETE` computed other keys
 and left its entries. Queries returned the deleted rows, and their unique keys gave `23505`. A GIN index missed all rows after `ALTER MAPPING` behind a wrapper.
 An online rewrite converted 32,256 rows with one body and 467,744 with the next. `restore --table` loaded entries of another parameter default, or of another callee.
+It also bound a trigger to a namesake that returns another type.
 `ALTER DOMAIN` made rows undeletable under an index on a cast to it, and `DROP SEQUENCE` ignored a domain's default.
 
 **Cause.** Each kind of object had its own incomplete check for dependent indexes, or none. PostgreSQL removes entries by row, but here a writer must compute their keys again.
@@ -10,4 +11,4 @@ An online rewrite converted 32,256 rows with one body and 467,744 with the next.
 **Fix.** See [the design](../design/stored-results.md). One rule refuses a change of meaning, restores use the same dependencies, and writers verify the entries that a routine has computed.
 
 **Test.** `stored_results.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestStatementsDuringChange` and `sequence_dependencies.sql` in `internal/sql/ddl`;
-`false_immutable.sql` and `TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction` in `internal/sql/dml`; `TestTableIsNotRestoredWithAnotherDefaultOrCallee`.
+`false_immutable.sql` and `TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction` in `internal/sql/dml`; `TestTableIsNotRestoredWithAnotherDefaultOrCallee` and `TestTriggerIsNotRestoredWithAFunctionOfAnotherResult`.

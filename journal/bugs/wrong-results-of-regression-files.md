@@ -9,7 +9,7 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | `prices = '{1.26}'` missed a row of a domain's array, and `5` for a domain over `interval minute` was 0. Found by a model that tested the previous fix | The input was read as the base type, without the modifier | Both of those |
 | `ARRAY[...]` of a domain over an array gave two dimensions | The constructor lacked the documented refusal | `unsupported.sql` |
 | `EXECUTE ... INTO` and `OFFSET` skipped calls of a volatile function | The first stopped after one row, and the second preceded the projection | `visibility.sql` |
-| An uncorrelated call in a correlated `ROWS FROM` ran for each outer row | All calls were opened again | `visibility.sql` |
+| An uncorrelated volatile call in `FROM` ran for each outer row, so the first row consumed a slot's changes | All calls were opened again. The first fix covered only `ROWS FROM`, and a model that tested it found the subqueries | `visibility.sql` |
 | `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |
 | `pg_typeof(NULL)` was `text` | Each untyped argument for `any` became text | `catalogs.sql` |
 | `ROW_COUNT` was 0 after `CREATE TABLE AS`. Found while fixing the others | A nested utility statement dropped its count | `visibility.sql` |

@@ -288,7 +288,9 @@ func (s *selection) isCompatible(original, namesake schema.Descriptor) bool {
 	if configuration, isConfiguration := original.(*schema.SearchConfiguration); isConfiguration {
 		return configuration.HasSameMappings(namesake.(*schema.SearchConfiguration))
 	} else if routine, isRoutine := original.(*schema.Routine); isRoutine {
-		return routine.Volatility != "immutable" || s.hasSameDefinition(routine, namesake.(*schema.Routine))
+		other := namesake.(*schema.Routine)
+		hasSameResult := s.resolveOID(routine.Result) == other.Result && routine.ReturnsSet == other.ReturnsSet && routine.IsProcedure == other.IsProcedure
+		return hasSameResult && (routine.Volatility != "immutable" || s.hasSameDefinition(routine, other))
 	} else if schema.GetTypeNamespace(original) == 0 {
 		return true
 	}

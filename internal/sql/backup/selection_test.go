@@ -156,6 +156,18 @@ func TestTableIsNotRestoredWithIndexEntriesOfAnotherFunction(t *testing.T) {
 	})
 }
 
+func TestTriggerIsNotRestoredWithAFunctionOfAnotherResult(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, connection, `CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+			CREATE TABLE t (id int); CREATE TRIGGER touch BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION touch()`)
+		testutil.RequireNoError(t, backUpTo(t, connection, location))
+		servertest.Execute(t, connection, "DROP TABLE t; DROP FUNCTION touch; CREATE FUNCTION touch() RETURNS int RETURN 1")
+		err := restoreFrom(t, connection, location, &jobspb.Selection{Database: "defaultdb", Tables: []string{"t"}})
+		expectMessage(t, err, `"touch" of the cluster differs`)
+	})
+}
+
 func TestTableIsNotRestoredWithAnotherDefaultOrCallee(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const defineStep = "CREATE OR REPLACE FUNCTION get_step() RETURNS int STABLE LANGUAGE sql RETURN "

@@ -263,6 +263,16 @@ func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar)
 	return bound
 }
 
+// mayRunRepeatedly reports whether s is within a subquery that can be correlated, or within a recursive query.
+func (s *Scope) mayRunRepeatedly() bool {
+	for outer := s.parent; outer != nil; outer = outer.parent {
+		if len(outer.items) > 0 || outer.commonTable != nil && outer.commonTable.isRecursing {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	calls, scan := listRangeCalls(node), &exec.FunctionScan{}
 	var columns, results []column
@@ -284,9 +294,10 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 			columns = append(columns, callColumns...)
 		}
 	})
+	mayReopen := len(dependencies.outerSlots) > 0 || s.mayRunRepeatedly()
 	for _, call := range scan.Calls {
 		isVolatile := call.Function.Volatility == builtin.Volatile || slices.ContainsFunc(call.Arguments, exec.IsVolatile)
-		call.RunsOnce = isVolatile && len(dependencies.outerSlots) > 0 && len(exec.CollectSlots(call.Arguments...)) == 0
+		call.RunsOnce = isVolatile && mayReopen && len(exec.CollectSlots(call.Arguments...)) == 0
 	}
 	name := getLastName(calls[0].Funcname)
 	isScalar := len(columns) == 1 && !isExpanded

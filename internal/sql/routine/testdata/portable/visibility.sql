@@ -79,6 +79,39 @@ SELECT n, drawn FROM generate_series(1, 3) n, ROWS FROM (nextval('calls'), abs(n
 --> 1 | 17
 --> 2 | 17
 --> 3 | 17
+SELECT n, (SELECT drawn + n * 100 FROM nextval('calls') drawn) FROM generate_series(1, 3) n
+--> 1 | 118
+--> 2 | 218
+--> 3 | 318
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM generate_series(1, 3 + 0 * nextval('calls')) m WHERE m = n) ORDER BY n
+--> 1
+--> 2
+--> 3
+SELECT n, sum FROM generate_series(1, 3) n, LATERAL (SELECT drawn + n * 100 AS sum FROM nextval('calls') drawn) s
+--> 1 | 120
+--> 2 | 220
+--> 3 | 320
+SELECT n, drawn FROM generate_series(1, 3) n, nextval('calls') drawn
+--> 1 | 21
+--> 2 | 21
+--> 3 | 21
+SELECT n, drawn FROM generate_series(1, 3) n LEFT JOIN nextval('calls') drawn ON drawn > n
+--> 1 | 22
+--> 2 | 22
+--> 3 | 22
+WITH RECURSIVE r (n, drawn) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, d FROM r, nextval('calls') d WHERE n < 4) TABLE r
+--> 1 | 0
+--> 2 | 23
+--> 3 | 23
+--> 4 | 23
+SELECT n, (SELECT drawn FROM abs(nextval('calls') + 0 * n) drawn) FROM generate_series(1, 3) n
+--> 1 | 24
+--> 2 | 25
+--> 3 | 26
+SELECT n, (SELECT drawn FROM abs(nextval('calls') + (SELECT 0 * n)) drawn) FROM generate_series(1, 3) n
+--> 1 | 27
+--> 2 | 28
+--> 3 | 29
 
 -- RETURN NEXT expands a NULL of a composite type.
 CREATE TYPE pair AS (a int, b int)
