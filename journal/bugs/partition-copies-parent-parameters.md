@@ -7,16 +7,18 @@ was not region-durable, and a detached one kept expiring.
 
 **Cause.** Both parameters were copied with the locality, and a change reached only the partitions whose whole list equalled the parent's.
 
-**Fix.** `Catalog.GetExpiryParameters` takes the nearest ancestor's `ttl`. `Catalog.IsRegionDurable` is true if any ancestor is, and making a parent durable
+**Fix.** `Catalog.GetExpiryParameters` takes the parent's `ttl` for a partition that has `InheritsExpiry` and none of its own. `Catalog.IsRegionDurable` is true if any ancestor is, and making a parent durable
 conflicts with the open transactions that wrote its partitions. An own `ttl` that equals the parent's counts as a copy from 0.4.0, and goes at the parent's next change or at `DETACH`.
 A copy of `durability = 'region'` is never removed, because it cannot be told from a deliberate one, and keeping it loses nothing.
 
 Keeping the copies and propagating each parameter separately was rejected: every further way to become a partition would have to copy them too.
 
-**Cost.** `RESET` of a partition's `ttl` used to exempt it. It would now change nothing, so it is refused. Before cluster version 6, partitions still get copies,
-and only an own `ttl` deletes rows, so that nothing new is deleted before `finalize`. A stale copy that 0.4.0 has left looks deliberate; the upgrade guide has the query for both cases.
+**Failed attempt.** At first every partition without an own `ttl` took its parent's. A model that tested this lost the rows of a partition that it had exempted by `RESET`
+under 0.4.0, at `finalize` and after a restore. Stored data cannot tell such a partition from one that was attached, so the inheritance is now recorded, and an upgrade deletes nothing new.
 
-**Tests.** `TestPartitionsFollowTheTTLOfTheirParent`, `TestResetThatWouldNotStopTheExpiryOfAPartitionIsRefused`, `TestPartitionIsAsDurableAsItsAncestors`.
+**Cost.** Before cluster version 6, partitions still get copies. A stale or missing copy that 0.4.0 has left stays; the upgrade guide has the query.
+
+**Tests.** `TestPartitionsFollowTheTTLOfTheirParent`, `TestPartitionWithoutATTLStaysExemptAlsoInADump`, `TestPartitionIsAsDurableAsItsAncestors`.
 
 A restored table had a related fault: its parameters implied the new cluster's primary region, so the next `SET` moved it there. The restore now adds `home_region`
 (`TestRestoredTableKeepsItsHomeUnderAnotherPrimaryRegion`).

@@ -2,13 +2,10 @@ package ddl
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
-	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/sql/schema"
 )
@@ -38,10 +35,10 @@ func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 // the parent's counts as a copy.
 func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
 	needsCopies := b.Context.Txn.GetClusterVersion() < clusterversion.Version6
-	own, previous, current := b.table.GetOwnExpiryParameters(), b.base.GetExpiryParameters(old), b.editor.GetExpiryParameters(parent)
-	if current != previous && (own == previous || own == schema.ExpiryParameters{}) {
+	previous, current := b.base.GetExpiryParameters(old), b.editor.GetExpiryParameters(parent)
+	if current != previous && b.base.GetExpiryParameters(b.table) == previous {
 		if !needsCopies {
-			current = schema.ExpiryParameters{}
+			current, b.table.PartitionBound.InheritsExpiry = schema.ExpiryParameters{}, true
 		}
 		b.table.SetExpiryParameters(current)
 	}
@@ -50,19 +47,14 @@ func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
 	}
 }
 
-// completePartitionExpiry follows WITH, SET or RESET in a partition. It takes an omitted parameter from the parent, and refuses
-// a RESET, which would not stop the expiry.
+// completePartitionExpiry follows WITH, SET or RESET in a partition. A parameter that is set alone takes the other from the
+// parent. Resetting both exempts the partition from its parent's ttl.
 func (b *tableBuilder) completePartitionExpiry(reset []schema.Parameter) {
-	parent := b.editor.GetTable(b.table.PartitionBound.Parent)
-	switch own, inherited := b.table.GetOwnExpiryParameters(), b.editor.GetExpiryParameters(parent); {
-	case inherited == schema.ExpiryParameters{}:
-	case slices.ContainsFunc(reset, schema.IsExpiryParameter):
-		pgerror.Raise(&pgerror.Error{
-			Code:    pgerrcode.InvalidTableDefinition,
-			Message: fmt.Sprintf(`the ttl of "%s" applies to its partition "%s"`, parent.Name, b.table.Name),
-			Hint:    "To keep its rows, set a longer ttl on the partition, or detach it.",
-		})
-	case own != schema.ExpiryParameters{} && (own.Column == "" || own.TTL == ""):
+	bound := b.table.PartitionBound
+	own, inherited := b.table.GetOwnExpiryParameters(), b.editor.GetExpiryParameters(b.editor.GetTable(bound.Parent))
+	if slices.ContainsFunc(reset, schema.IsExpiryParameter) {
+		bound.InheritsExpiry = false
+	} else if (own.Column == "") != (own.TTL == "") && inherited != (schema.ExpiryParameters{}) {
 		b.table.SetExpiryParameters(schema.ExpiryParameters{Column: cmp.Or(own.Column, inherited.Column), TTL: cmp.Or(own.TTL, inherited.TTL)})
 	}
 }

@@ -34,7 +34,7 @@ func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.
 	pgerror.Raise(batch.DecodePayload(payload))
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
-	expiry := findExpiry(txn, catalog, relation)
+	expiry := findExpiry(catalog, relation)
 	if expiry == nil {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (d deletion) prepareDeletion(x *executor.Executor, keys [][]byte) *exec.Sta
 	catalog, txn := x.Txn.Schema.Catalog, x.Context.Txn
 	pgerror.Raise(x.Txn.CheckWritable("DELETE"))
 	pgerror.Raise(d.batch.CheckLease(x.Context.Ctx, txn))
-	if !schema.Equal(catalog.GetDescriptor(d.relation.OID), d.relation) || !reflect.DeepEqual(findExpiry(txn, catalog, d.relation), d.expiry) {
+	if !schema.Equal(catalog.GetDescriptor(d.relation.OID), d.relation) || !reflect.DeepEqual(findExpiry(catalog, d.relation), d.expiry) {
 		return nil
 	}
 	x.Txn.Schema.RecordUseOfAll()

@@ -15,7 +15,6 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
-	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -59,15 +58,9 @@ func RegisterJobs(registry *jobs.Registry, node *executor.Node, openSession Sess
 	})
 }
 
-// findExpiry returns nil unless relation, which may be nil, has a ttl. Before cluster version 6, that of its parent does not count.
-func findExpiry(txn kv.Txn, catalog *schema.Catalog, relation *schema.Table) *schema.Expiry {
-	if relation == nil {
-		return nil
-	}
-	parameters := relation.GetOwnExpiryParameters()
-	if txn.GetClusterVersion() >= clusterversion.Version6 {
-		parameters = catalog.GetExpiryParameters(relation)
-	}
+// findExpiry returns nil unless relation, which may be nil, has a ttl.
+func findExpiry(catalog *schema.Catalog, relation *schema.Table) *schema.Expiry {
+	parameters := catalog.GetExpiryParameters(relation)
 	if parameters == (schema.ExpiryParameters{}) {
 		return nil
 	}
@@ -109,7 +102,7 @@ func (s service) discoverJobs(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(txn, catalog, relation) != nil }) {
+		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(catalog, relation) != nil }) {
 			for _, home := range s.getPrimaryIndex(catalog, relation).Layout.Homes {
 				description := catalog.GetFullName(relation)
 				if home != clusterid.GlobalHome {
@@ -129,7 +122,7 @@ func (s service) discoverJobs(ctx context.Context) error {
 func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kvkey.Span {
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
-	if findExpiry(txn, catalog, relation) == nil || relation.Owner != payload.Owner {
+	if findExpiry(catalog, relation) == nil || relation.Owner != payload.Owner {
 		return nil
 	}
 	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kvkey.Span) bool {

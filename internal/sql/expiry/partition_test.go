@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/testutil"
 )
 
 // createVisits has a partition of each origin. Partition N stores the identifier N.
@@ -49,11 +48,14 @@ func TestPartitionsFollowTheTTLOfTheirParent(t *testing.T) {
 	}
 }
 
-func TestResetThatWouldNotStopTheExpiryOfAPartitionIsRefused(t *testing.T) {
+// The state after the RESET is that of each partition to which 0.4.0 gave no ttl.
+func TestPartitionWithoutATTLStaysExemptAlsoInADump(t *testing.T) {
 	runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
-		servertest.Execute(t, connection, createVisits)
-		_, err := connection.Exec(t.Context(), "ALTER TABLE own_ttl RESET (ttl_column, ttl)")
-		testutil.ExpectError(t, err, "42P16")
+		servertest.Execute(t, connection, createVisits+`ALTER TABLE plain RESET (ttl_column, ttl); ALTER TABLE visits SET (ttl = '1 day');
+			SET application_name = pg_dump; SET regionsql.dump_locality = on`)
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT reloptions = '{ttl_column=at,ttl=100000 years}' FROM pg_class WHERE relname = 'plain'")
+		servertest.Execute(t, connection, "RESET application_name; ALTER TABLE own_ttl SET (ttl = '100000 years')")
+		expectRemaining(t, connection, "1,6")
 	})
 }
 

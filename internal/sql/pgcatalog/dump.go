@@ -75,6 +75,10 @@ func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Param
 		}
 		parameters = append(parameters, parameter)
 	}
+	if exemption := s.Catalog.FindExemption(table); exemption.TTL != "" && s.isDumping() {
+		parameters = append(parameters, schema.Parameter{Name: schema.TTLColumnParameter, Value: exemption.Column},
+			schema.Parameter{Name: schema.TTLParameter, Value: exemption.TTL})
+	}
 	return parameters
 }
 

@@ -18,7 +18,7 @@ const DurabilityParameter = "durability"
 // IsRegionDurable reports whether every transaction that writes t must survive the loss of its region. A partition is
 // at least as durable as its parent.
 func (c *Catalog) IsRegionDurable(t *Table) bool {
-	return c.findInAncestry(t, isRegionDurability) != nil
+	return t != nil && (slices.ContainsFunc(t.Parameters, isRegionDurability) || c.IsRegionDurable(c.getParentTable(t)))
 }
 
 func isRegionDurability(parameter Parameter) bool {

@@ -53,12 +53,24 @@ func (t *Table) SetExpiryParameters(own ExpiryParameters) {
 	}
 }
 
-// GetExpiryParameters returns those of t, or else those of its nearest ancestor that has any.
-func (c *Catalog) GetExpiryParameters(t *Table) ExpiryParameters {
-	if source := c.findInAncestry(t, IsExpiryParameter); source != nil {
-		return source.GetOwnExpiryParameters()
+// GetExpiryParameters returns those that apply to t, which may be nil.
+func (c *Catalog) GetExpiryParameters(t *Table) (parameters ExpiryParameters) {
+	if t == nil {
+		return parameters
+	} else if parameters = t.GetOwnExpiryParameters(); parameters == (ExpiryParameters{}) && t.PartitionBound != nil && t.PartitionBound.InheritsExpiry {
+		return c.GetExpiryParameters(c.getParentTable(t))
 	}
-	return ExpiryParameters{}
+	return parameters
+}
+
+// FindExemption returns parameters that keep the rows of t, if that has no ttl although its parent has one. Otherwise
+// they are zero. A dump needs them, because ATTACH PARTITION applies the parent's ttl.
+func (c *Catalog) FindExemption(t *Table) ExpiryParameters {
+	inherited := c.GetExpiryParameters(c.getParentTable(t))
+	if inherited == (ExpiryParameters{}) || c.GetExpiryParameters(t) != (ExpiryParameters{}) {
+		return ExpiryParameters{}
+	}
+	return ExpiryParameters{Column: inherited.Column, TTL: "100000 years"}
 }
 
 // ResolveExpiry returns an error if parameters are invalid for t.

@@ -21,6 +21,8 @@ type PartitionBound struct {
 	IsDefault bool `json:",omitempty"`
 	// Values belong to a list. From, which is inclusive, and To belong to a range.
 	Values, From, To []string `json:",omitempty"`
+	// InheritsExpiry applies the ttl of Parent, unless the table has its own. It is unset after a RESET of the table's ttl.
+	InheritsExpiry bool `json:",omitempty" version:"6"`
 }
 
 // The values of a PartitionBound that are no literals.
@@ -78,24 +80,12 @@ func (t *Table) MapColumns(other *Table) []int {
 	return ordinals
 }
 
-// ListAncestry returns t, its parent, and so on.
-func (c *Catalog) ListAncestry(t *Table) (tables []*Table) {
-	for ; t != nil; t = c.GetTable(t.PartitionBound.Parent) {
-		if tables = append(tables, t); t.PartitionBound == nil {
-			break
-		}
+// getParentTable returns nil unless t is a partition.
+func (c *Catalog) getParentTable(t *Table) *Table {
+	if t.PartitionBound == nil {
+		return nil
 	}
-	return tables
-}
-
-// findInAncestry returns the first of ListAncestry with a parameter that matches, or nil.
-func (c *Catalog) findInAncestry(t *Table, matches func(Parameter) bool) *Table {
-	for _, candidate := range c.ListAncestry(t) {
-		if slices.ContainsFunc(candidate.Parameters, matches) {
-			return candidate
-		}
-	}
-	return nil
+	return c.GetTable(t.PartitionBound.Parent)
 }
 
 // DetachFromParent leaves t the indexes, the constraints and the durability that it has inherited, but not the triggers and the ttl.
@@ -103,7 +93,7 @@ func (c *Catalog) DetachFromParent(t *Table) {
 	if c.IsRegionDurable(t) {
 		t.SetRegionDurable()
 	}
-	if t.GetOwnExpiryParameters() == c.GetExpiryParameters(c.GetTable(t.PartitionBound.Parent)) {
+	if t.GetOwnExpiryParameters() == c.GetExpiryParameters(c.getParentTable(t)) {
 		t.SetExpiryParameters(ExpiryParameters{})
 	}
 	t.PartitionBound, t.Checks = nil, slices.DeleteFunc(t.Checks, func(c Check) bool { return c.IsPartitionBound })
