@@ -243,6 +243,11 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	maps.DeleteFunc(c.samples, func(_ uint32, s sample) bool { return now-s.receiveTime > sampleLifetime })
 
 	votes, isOutlier := c.countVotesLocked(base, true), c.isOutlierLocked(base)
+	if c.hasQuorum != nil && (c.state != stateTrusted || c.isProvisional) {
+		// Neighbours that started together confirm each other, however wrong they are. So a reachable quorum must agree.
+		c.isProvisional = !c.hasQuorum(c.listAgreeingPeersLocked(base))
+		isOutlier = isOutlier || c.isProvisional && !c.lacksQuorumLocked()
+	}
 	if c.state == stateTrusted {
 		if isOutlier || c.isRefutedLocked(votes) {
 			c.distrustLocked(stateExceeded)
@@ -291,6 +296,16 @@ func (c *Clock) lacksQuorumForStepLocked(base Timestamp) bool {
 
 func (c *Clock) lacksQuorumLocked() bool {
 	return c.hasQuorum != nil && !c.hasQuorum(slices.Collect(maps.Keys(c.samples)))
+}
+
+// listAgreeingPeersLocked returns the peers whose clocks, and those of their neighbours, are estimated within E of base.
+func (c *Clock) listAgreeingPeersLocked(base Timestamp) (peers []uint32) {
+	for peer, sample := range c.samples {
+		if sample.estimateDistance(base) <= c.maxOffset {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // voteCounts classifies the peers by their offset from the local clock.

@@ -82,11 +82,6 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	if err := n.waitForClockFloor(); err != nil {
 		return nil, err
 	}
-	n.Clock.SetQuorumCheck(func(peers []uint32) bool {
-		return self.registry.Get().Groups[clusterid.GlobalGroup].HasQuorum(func(voter clusterid.NodeID) bool {
-			return voter == self.node || slices.Contains(peers, uint32(voter))
-		})
-	})
 	n.openGateway(self, l)
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
 	n.startTask(func() error { return l.recovery.WatchClusterEpoch(n.ctx) })
@@ -140,6 +135,11 @@ func (n *instance) validateClock(self *identity, engine *storage.Engine) error {
 		}
 	}
 	n.Clock.SetFloor(floor)
+	n.Clock.SetQuorumCheck(func(peers []uint32) bool {
+		return self.registry.Get().Groups[clusterid.GlobalGroup].HasQuorum(func(voter clusterid.NodeID) bool {
+			return voter == self.node || slices.Contains(peers, uint32(voter))
+		})
+	})
 	ctx, cancel := context.WithTimeout(n.ctx, nearPeerTimeout)
 	defer cancel()
 	if n.validateClockWith(ctx, listNearPeers(self.registry.Get(), self.node)) == nil {

@@ -473,3 +473,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery could not call user-defined functions](recovery-cannot-call-functions.md) | Its expressions run in a copy of the session, in the database of their table |
 | [A step back in a cut-off region revived its read leases](step-back-revives-read-lease.md) | Stale reads and commits; such a clock now serves nothing |
 | [Many scans of wide rows in one read exhausted a node](scans-of-wide-rows-exhaust-memory.md) | A fetch is bounded across its cursors, and the sampler sizes its reads |
+| [Nodes that started together confirmed a region with wrong clocks](joint-start-confirms-wrong-clocks.md) | A reachable quorum of the global group must agree with the clock |

@@ -36,6 +36,8 @@ the one stops from which most clocks are farther by their point estimates.
 After a step the test is stricter, since the node that stepped is the suspect: one accuser is enough, and so is a distant
 peer that the step moved clearly beyond E by its point estimate.
 
+Nodes that start together have no serving peer, so [a reachable quorum of the global group must agree too](../bugs/joint-start-confirms-wrong-clocks.md).
+
 ## What went wrong
 
 - The wait of E after a restart was first computed from the wall clock. In the simulation a node that restarted an hour

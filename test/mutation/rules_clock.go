@@ -19,4 +19,6 @@ var clockMutations = []mutation{
 	{"tools/faults", "TestS2StepsLeaveNoReadStale", "hlc/bounds.go", "2 * c.stepTolerance", "0"},
 	{"tools/faults", "TestS2StepsLeaveNoReadStale", "transport/heartbeat.go", ", Spread: reply.Spread", ""},
 	{"tools/faults", "TestS2DriftPastTheBoundStopsOnlyTheDriftingNodes", "hlc/monitor.go", "2*nearerCount > clockCount", "false"},
+	{"hlc", "TestS2StartNeedsTheAgreementOfAReachableQuorum", "hlc/monitor.go", " || c.isProvisional && !c.lacksQuorumLocked()", ""},
+	{"hlc", "TestS2ClockConfirmedWithoutQuorumIsValidatedAgain", "hlc/monitor.go", "c.state != stateTrusted || c.isProvisional", "c.state != stateTrusted"},
 }
