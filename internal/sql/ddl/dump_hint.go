@@ -1,12 +1,9 @@
 package ddl
 
 import (
-	"strings"
-
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 )
 
@@ -18,20 +15,6 @@ func (s *statement) getSourceFrom(location int32) string {
 		return ""
 	}
 	return s.Environment.Source[location:]
-}
-
-// restoreGatewayRegion replaces each region name in tree that stands for gateway_region() by that call.
-func (s *statement) restoreGatewayRegion(tree *pg_query.Node) {
-	for _, node := range parse.ListNodes[*pg_query.Node](tree) {
-		literal := node.GetTypeCast().GetArg().GetAConst()
-		if literal.GetSval() == nil {
-			continue
-		}
-		if strings.HasPrefix(s.getSourceFrom(literal.Location),
-			schema.FormatGatewayRegionHint(literal.GetSval().Sval)) {
-			node.Node = parseExpression("gateway_region()").Node
-		}
-	}
 }
 
 // readLocalityHint returns the storage parameters that the options of ALTER COLUMN ... SET carry.

@@ -31,7 +31,6 @@ func (b *tableBuilder) storeRowExpression(owner *schema.Table, node *pg_query.No
 	}
 	rejectParameters(node)
 	node = proto.CloneOf(node)
-	b.restoreGatewayRegion(node)
 	b.qualifyTypeNames(node)
 	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](node) {
 		names := listStrings(reference.Fields)

@@ -244,7 +244,7 @@ func (s *statement) setRoutineBody(routine *schema.Routine, options map[string]*
 	case len(texts) > 1:
 		failDefinition(`only one AS item needed for language "%s"`, routine.Language)
 	case len(texts) == 1:
-		routine.Body = texts[0]
+		routine.Body = parse.RestoreGatewayRegionCalls(texts[0], false)
 	case routine.Language != schema.SQLLanguage:
 		failDefinition("inline SQL function body only valid for language SQL")
 	case standardBody.GetReturnStmt() != nil:

@@ -57,7 +57,6 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 func (s *statement) bindViewQuery(original *pg_query.Node) (stored *pg_query.Node, query *exec.Statement) {
 	rejectParameters(original)
 	stored = proto.CloneOf(original)
-	s.restoreGatewayRegion(stored)
 	s.freezeLiterals(stored, func(environment *plan.Environment) {
 		query = pgerror.Must(plan.Compile(environment, stored, nil))
 	})

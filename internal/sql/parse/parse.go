@@ -58,7 +58,7 @@ func parseTree(source string) (tree *pg_query.ParseResult, err error) {
 		return nil, err
 	}
 	err = callWithStack(nestingTokenCount*parserStackBytesPerToken, func() (err error) {
-		blanked := blankContinuationComments(source)
+		blanked := RestoreGatewayRegionCalls(blankContinuationComments(source), true)
 		tree, err = parseWithUnreservedWords(blanked)
 		if syntaxError, ok := errors.AsType[*parser.Error](err); ok && syntaxError.Cursorpos > 0 && blanked != source {
 			// Cursorpos counts characters, and a blanked comment has one for each of its bytes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -29,10 +30,7 @@ var (
 		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
 		"durability", schema.TTLColumnParameter, schema.TTLParameter,
 	}
-	// gatewayRegionCall also matches quoted tokens, so that it never starts inside one.
-	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern +
-		`|\b(?:pg_catalog\.)?gateway_region\(\)`)
-	// randomUUIDCall matches quoted tokens for the same reason.
+	// randomUUIDCall also matches quoted tokens, so that it never starts inside one.
 	randomUUIDCall = regexp.MustCompile(`(?:(?:` + identifierPattern + `|[\w$]+)\.)?` +
 		`\b(?:uuid_generate_v4|uuidv4|gen_random_uuid)\(\)|` + identifierPattern + `|` + stringPattern)
 )
@@ -128,11 +126,19 @@ func (s snapshot) findColocationTarget(table *schema.Table) *schema.Table {
 func (s snapshot) inlineGatewayRegion(expression string) string {
 	constant := types.QuoteLiteral(s.session.GatewayRegion()) + "::text"
 	if s.getLocalityForm() == hintForm {
-		constant = schema.FormatGatewayRegionHint(s.session.GatewayRegion())
+		constant = parse.FormatGatewayRegionHint(s.session.GatewayRegion())
 	}
-	return gatewayRegionCall.ReplaceAllStringFunc(expression, func(token string) string {
-		return chooseValue(token[len(token)-1] == ')', constant, token)
-	})
+	return parse.ReplaceGatewayRegionCalls(expression, constant)
+}
+
+// formatQuotedBody returns pg_proc.prosrc. Only a hint is inlined, since a constant could not be restored.
+func (s snapshot) formatQuotedBody(r *schema.Routine) string {
+	if r.BodyForm != schema.StringBody {
+		return ""
+	} else if s.getLocalityForm() != hintForm {
+		return r.Body
+	}
+	return s.inlineGatewayRegion(r.Body)
 }
 
 // respellRandomUUIDCalls replaces each call that returns a version 4 UUID by the one that PostgreSQL 15 has

@@ -36,7 +36,7 @@ func addRoutines(s *rowSet) {
 			"prokind", chooseValue(r.IsProcedure, "p", "f"), "prosecdef", r.IsSecurityDefiner, "proleakproof", r.IsLeakproof,
 			"proisstrict", r.IsStrict, "proretset", r.ReturnsSet, "provolatile", r.Volatility[0], "proparallel", r.Parallel[0],
 			"pronargs", len(inputs), "prorettype", r.Result, "proargtypes", toVector(schema.ListParameterTypes(inputs)),
-			"prosrc", chooseValue(r.BodyForm == schema.StringBody, r.Body, ""), "prosqlbody", nullIfEmpty(s.formatStandardBody(r)),
+			"prosrc", s.formatQuotedBody(r), "prosqlbody", nullIfEmpty(s.formatStandardBody(r)),
 			"proconfig", mapSlice(r.Settings, func(setting schema.Parameter) string { return formatSettingName(setting) + "=" + setting.Value }))
 		var names, modes, defaults []string
 		for _, parameter := range r.Parameters {

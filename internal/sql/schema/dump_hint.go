@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/sql/types"
 )
 
 // A dump must restore into PostgreSQL too, so it carries what only regionsql understands in hints:
@@ -18,12 +17,6 @@ const (
 	localityHintPrefix = "n_distinct=0 /*+ table_parameters("
 	localityHintSuffix = ") */"
 )
-
-// FormatGatewayRegionHint returns an expression that PostgreSQL restores as the constant region, and
-// regionsql as gateway_region().
-func FormatGatewayRegionHint(region string) string {
-	return types.QuoteLiteral(region) + " /*+ gateway_region() */::text"
-}
 
 // FormatLocalityHint returns a column option that carries the storage parameters of the column's table.
 func FormatLocalityHint(parameters []Parameter) string {
