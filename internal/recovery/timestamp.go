@@ -188,8 +188,9 @@ func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
 			if node == nil && !isLost {
 				return fmt.Sprintf("node %d, a witness of group %d, does not answer", witness, id)
 			}
-			// The replacement of a lost node copies its log from the other witnesses.
-			if isLost || node.getWitnessedClosed(id) == 0 || node.SuspectThrough > p.Timestamp || p.wasRecoveredSince(view, region) {
+			// The replacement of a lost node copies its log from the other witnesses. A witness without a log that has not
+			// lost its disk since T has reported nothing above T.
+			if isLost || node.SuspectThrough > p.Timestamp || p.wasRecoveredSince(view, region) {
 				missingRegions[region] = true
 			}
 			if len(missingRegions) >= lossCount {

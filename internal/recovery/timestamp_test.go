@@ -74,6 +74,7 @@ func TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses(t *testing.T) {
 		"group assigned later":  {func(i *planInput) { i.emptyThrough = map[clusterid.GroupID]hlc.Timestamp{2: 120} }, 120, "", ""},
 		"silent witness":        {func(i *planInput) { i.nodes, i.Region = i.nodes[:2], frontier.Region{} }, 70, "", "does not answer"},
 		"witness suspect at T":  {func(i *planInput) { i.nodes[1].SuspectThrough = 100 }, 100, "", ""},
+		"witness without a log": {func(i *planInput) { delete(i.nodes[1].Logs, 2); i.setLog(3, 2, 11, 30, 100) }, 100, "", ""},
 		"suspect above T":       {func(i *planInput) { i.nodes[1].SuspectThrough = 101 }, 100, "", "node 2 may have lost"},
 		"witness in a region that was recovered since": {func(i *planInput) {
 			i.view = i.view.Merge(&topology.Group{ID: 9, Partition: kvkey.Partition{Home: 3}}, &topology.GroupFence{Group: 9, Time: 500})

@@ -475,3 +475,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Many scans of wide rows in one read exhausted a node](scans-of-wide-rows-exhaust-memory.md) | A fetch is bounded across its cursors, and the sampler sizes its reads |
 | [Nodes that started together confirmed a region with wrong clocks](joint-start-confirms-wrong-clocks.md) | A reachable quorum of the global group must agree with the clock |
 | [A restored dump sold one region's stock everywhere](dump-turns-gateway-region-into-constant.md) | The parser reads the hint for `gateway_region()` |
+| [Zero loss was not certified after a witness had been cut off](certificate-withheld-without-cause.md) | Only a lost disk counts, and `sim region-loss` requires the certificate again |
