@@ -132,9 +132,26 @@ func decodeValue(env *types.Env, t types.Type, data []byte, isBinary bool) (type
 	return types.ParseText(env, t, viewString(data))
 }
 
+// findPortal returns the portal that a message of the extended protocol names.
+func (s *Session) findPortal(name string) (*portal, error) {
+	p, err := s.portals.find(name)
+	if err != nil && s.hasRoutineCursor(name) {
+		return nil, pgerror.Unsupported("a Describe or Execute message instead of FETCH for a cursor that a routine has opened")
+	}
+	return p, err
+}
+
+func (s *Session) hasRoutineCursor(name string) bool {
+	if name == "" {
+		return false
+	}
+	stored, _ := s.txn.Cursors.Find(name)
+	return stored != nil
+}
+
 // DescribePortal returns the result columns of the portal name, with their formats.
 func (s *Session) DescribePortal(name string) (Description, error) {
-	p, err := s.portals.find(name)
+	p, err := s.findPortal(name)
 	if err != nil {
 		return Description{}, err
 	}
@@ -148,7 +165,7 @@ func (s *Session) DescribePortal(name string) (Description, error) {
 // Execute runs the portal name, and suspends it after maxRows rows if that is positive. isLast
 // promises that the next message is Sync.
 func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
-	p, err := s.portals.find(name)
+	p, err := s.findPortal(name)
 	if err != nil {
 		return err
 	}
@@ -162,7 +179,12 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 }
 
 // ClosePortal drops the portal name, if it exists.
-func (s *Session) ClosePortal(name string) { s.portals.closeNamed(name) }
+func (s *Session) ClosePortal(name string) {
+	if s.portals.closeNamed(name); s.hasRoutineCursor(name) {
+		s.txn.Cursors.Close(name)
+		s.replay.reset(true) // A replay would leave it open.
+	}
+}
 
 func (p *portal) close() {
 	p.result.close()

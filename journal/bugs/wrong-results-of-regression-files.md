@@ -13,4 +13,6 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | `RETURN NEXT` of a NULL composite; a generated column in a second `BEFORE UPDATE` trigger | Neither was reset to NULL fields | `visibility.sql` |
 | `pg_typeof(NULL)` was `text` | Each untyped argument for `any` became text | `catalogs.sql` |
 | `ROW_COUNT` was 0 after `CREATE TABLE AS`. Found while fixing the others | A nested utility statement dropped its count | `visibility.sql` |
+| The query of `EXECUTE q(f())` saw what `f` wrote | Only a statement that writes needs that, and has it in PostgreSQL | `visibility.sql` |
+| The protocol's Close left a routine's cursor open, and Execute denied that it exists | Such cursors are not portals. Close now closes it, and Execute gets `0A000` | `TestProtocolMessagesFindTheCursorOfARoutine` |
 | `has_table_privilege` was true for `pg_authid` | All virtual tables counted as readable. Reading it was refused correctly | `catalogs.sql` |

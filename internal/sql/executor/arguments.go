@@ -28,6 +28,8 @@ func (a arguments) evaluate(c *exec.Context) (values []types.Value, err error) {
 			return nil, err
 		}
 	}
-	c.Txn.SetVisibleWrites(c.Txn.Savepoint()) // The plan does not expect rows that change after its start.
+	if c.Statement.Writes { // It does not expect rows that change after its start. As in PostgreSQL, a query keeps its view.
+		c.Txn.SetVisibleWrites(c.Txn.Savepoint())
+	}
 	return values, nil
 }

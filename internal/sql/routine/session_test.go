@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
@@ -96,4 +97,30 @@ func TestProcedureCommitsWithinAPipeline(t *testing.T) {
 		checkValue(t, connection, "SELECT array_agg(id ORDER BY id)::text FROM orders", test.expectedIDs)
 	}
 	checkState(t, connection, "SELECT 1; CALL add_order(7)", "2D000")
+}
+
+func TestProtocolMessagesFindTheCursorOfARoutine(t *testing.T) {
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	const openCursor = "DO 'DECLARE c CURSOR FOR SELECT 1; BEGIN OPEN c; END'"
+	sendMessage := func(message pgproto3.FrontendMessage) (code string) {
+		frontend := connection.PgConn().Frontend()
+		frontend.Send(message)
+		frontend.Send(&pgproto3.Sync{})
+		testutil.RequireNoError(t, frontend.Flush())
+		for {
+			response, err := connection.PgConn().ReceiveMessage(t.Context())
+			testutil.RequireNoError(t, err)
+			if failure, isError := response.(*pgproto3.ErrorResponse); isError {
+				code = failure.Code
+			} else if _, isReady := response.(*pgproto3.ReadyForQuery); isReady {
+				return code
+			}
+		}
+	}
+	servertest.Execute(t, connection, "BEGIN;"+openCursor)
+	sendMessage(&pgproto3.Close{ObjectType: 'P', Name: "c"})
+	servertest.Execute(t, connection, openCursor)
+	if code := sendMessage(&pgproto3.Execute{Portal: "c"}); code != "0A000" {
+		t.Errorf("Execute got %q, expected 0A000", code)
+	}
 }

@@ -148,3 +148,35 @@ DO $$ DECLARE n int; BEGIN
 --> NOTICE: 2
 --> NOTICE: 0
 --> DO
+
+-- The statement of EXECUTE sees what its arguments write only if it writes too.
+TRUNCATE bookings
+--> TRUNCATE TABLE
+PREPARE count_with(bigint) AS SELECT $1, count(*), count_stable(), count_volatile() FROM bookings
+--> PREPARE
+EXECUTE count_with(add_booking())
+--> 1 | 0 | 0 | 1
+PREPARE count_plain(bigint) AS SELECT $1, count(*) FROM bookings
+--> PREPARE
+EXECUTE count_plain(add_booking())
+--> 2 | 1
+PREPARE pin_all(bigint) AS UPDATE bookings SET is_pinned = $1 > 0 RETURNING is_pinned
+--> PREPARE
+EXECUTE pin_all(add_booking())
+--> t
+--> t
+--> t
+--> UPDATE 3
+CREATE FUNCTION unpin_all() RETURNS bigint LANGUAGE sql AS 'UPDATE bookings SET is_pinned = false; SELECT 1'
+--> CREATE FUNCTION
+PREPARE delete_all(bigint) AS DELETE FROM bookings WHERE $1 > 0
+--> PREPARE
+EXECUTE pin_all(unpin_all())
+--> t
+--> t
+--> t
+--> UPDATE 3
+EXECUTE delete_all(unpin_all())
+--> DELETE 3
+SELECT count(*), count_pinned() FROM bookings
+--> 0 | 0
