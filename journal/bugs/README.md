@@ -476,3 +476,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Nodes that started together confirmed a region with wrong clocks](joint-start-confirms-wrong-clocks.md) | A reachable quorum of the global group must agree with the clock |
 | [A restored dump sold one region's stock everywhere](dump-turns-gateway-region-into-constant.md) | The parser reads the hint for `gateway_region()` |
 | [Zero loss was not certified after a witness had been cut off](certificate-withheld-without-cause.md) | Only a lost disk counts, and `sim region-loss` requires the certificate again |
+| [A feed omitted and altered changes](feed-infers-operations.md) | Writers record their operations |
+| [A publication had the wrong tables, or changes that no subscriber could apply](publication-has-wrong-rows.md) | Ancestors and `UNLOGGED` count, and each changed row needs an identity |

@@ -147,3 +147,4 @@
 | [Keeping an index equal to its expression](stored-results.md) | Refuse a change of meaning while there are rows; verify the entries of routines |
 | [Which panics stop a node](panic-boundaries.md) | Only those in replicated state; others fail their statement or task, and every test |
 | [Budgets for memory that outlasts a call](memory-budgets.md) | A consumer may use 80% of what the others leave |
+| [Operation records](operation-records.md) | Writers record what a decoder cannot infer, in keys that no flush stores; their cost |

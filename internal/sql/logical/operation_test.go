@@ -61,6 +61,7 @@ func TestS35BlockIsDecodedWithTheCatalogOfEachStatement(t *testing.T) {
 		executeEach(t, connection,
 			"BEGIN", "UPDATE t SET n = n + 10 WHERE id = 1", "ALTER TABLE t ALTER n TYPE text", "DELETE FROM t WHERE id = 2",
 			"ALTER TABLE t ALTER n TYPE int USING n::int + 1", "UPDATE t SET n = n + 1 WHERE id = 3", "COMMIT",
+			"BEGIN; ALTER TABLE t RENAME n TO m; UPDATE t SET m = m + 1 WHERE id = 3; ALTER TABLE t RENAME m TO n; COMMIT",
 			"BEGIN; ALTER TABLE t SET (locality = 'global'); COMMIT",
 			"BEGIN; INSERT INTO t VALUES (4, 4, 'x'); ALTER TABLE t DROP note; ALTER TABLE t ADD s serial; ALTER TABLE t DROP s; COMMIT",
 			"BEGIN; INSERT INTO t VALUES (5); TRUNCATE t; INSERT INTO t VALUES (6); SAVEPOINT a; TRUNCATE t; ROLLBACK TO a; COMMIT",
@@ -69,6 +70,7 @@ func TestS35BlockIsDecodedWithTheCatalogOfEachStatement(t *testing.T) {
 		time.Sleep(90 * time.Second) // The old storage is gone by then.
 		checkChanges(t, cluster.Connect(3), "s",
 			"t: UPDATE: id:1 n:11 note:null; t: DELETE: id:2; t: UPDATE: id:3 n:5 note:null",
+			"t: UPDATE: id:3 m:6 note:null",
 			"t: INSERT: id:4 n:4 note:'x'",
 			"t: INSERT: id:5 n:null; t: TRUNCATE: (no-flags); t: INSERT: id:6 n:null",
 			"unpublished: INSERT: id:2; unpublished: INSERT: id:3",
