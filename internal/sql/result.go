@@ -168,7 +168,7 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 		start = s.startLockingCursor
 	}
 	r, err := start(p, values, sentCount)
-	if err == nil && sentCount == 0 {
+	if err == nil {
 		err = s.maybeSettleSnapshot(&r, p)
 	}
 	return r, err
