@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
@@ -21,15 +22,28 @@ type globalRecords struct {
 	Group topology.Group
 }
 
-// selectNewestClusterEpoch omits the nodes that a completed recovery of the global group has excluded.
-func (nodes nodeStates) selectNewestClusterEpoch() nodeStates {
+// selectMembers omits the nodes that a completed recovery of the global group has excluded.
+func (s *Service) selectMembers(nodes nodeStates) nodeStates {
 	var newest hlc.Timestamp
 	for _, node := range nodes {
 		newest = max(newest, node.Global.Fence.ClusterEpoch)
 	}
-	// A node with the fence of the completed attempt has missed only its last step. So has one with the fence of a
-	// later attempt, which did not know of the completion.
-	return nodes.selectNodes(func(node *nodeState) bool { return node.Global.Fence.Time >= newest })
+	periods := s.Host.GetExports().LostPeriods
+	lacksNewLog := s.Registry.Get().GetGlobalFence().ClusterEpoch < newest && slices.ContainsFunc(nodes, func(node *nodeState) bool {
+		return node.Global.Fence.ClusterEpoch == newest && node.Replicas[clusterid.GlobalGroup].LoggedThrough >= newest
+	})
+	return nodes.selectNodes(func(node *nodeState) bool {
+		fence := node.Global.Fence
+		if fence.ClusterEpoch == newest || fence.Time <= newest {
+			return fence.Time >= newest // A node with the fence of the completed attempt has missed only its last step.
+		}
+		// A later attempt did not know of the completion. It has fenced either such a node, or an excluded one, whose
+		// replica may have lost entries. Only the new log tells which entries those are.
+		hasLostEntries := slices.ContainsFunc(periods, func(period frontier.LostPeriod) bool {
+			return period.Through > fence.ClusterEpoch && node.Replicas[clusterid.GlobalGroup].LoggedThrough > period.After
+		})
+		return !lacksNewLog && !hasLostEntries
+	})
 }
 
 func (nodes nodeStates) findNewestRecords() globalRecords {

@@ -99,7 +99,7 @@ func (s *Service) collectStatesUntilLed(ctx context.Context, groups []clusterid.
 			return nil, nil, err
 		}
 		isLast := !time.Now().Before(deadline)
-		nodes := s.collectNodeStates(ctx, s.Registry.Get().ListNodes()).selectNewestClusterEpoch()
+		nodes := s.selectMembers(s.collectNodeStates(ctx, s.Registry.Get().ListNodes()))
 		groups = slices.DeleteFunc(groups, func(group clusterid.GroupID) bool { return nodes.hasLeader(group, future) })
 		answeredNodes = append(answeredNodes, nodes.listIDs()...)
 		for _, node := range s.listAbsent(nodes) {

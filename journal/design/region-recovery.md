@@ -86,7 +86,7 @@ A model that had written none of this looked for counterexamples. Each row has a
 | After the loss of a `CREATE TABLE` or `ADD COLUMN` with the global log, the next one got the same identifier, and showed the lost one's regional data. | The recovery skips 2^20 OIDs and 32 column identifiers. Those are estimates, and a schema change between the new log and that commit is unprotected. |
 | Only a region's recovery ended the serial runs, although reservations and markers are global rows. | The global recovery ends them too. |
 | In seed 61 a replica crashed on two outcomes. A returning old leader asks for a commit record that was dropped when its group retired, and logs an abort. | A dropped record means an abort only on a node that has caught up, and whose group has not retired. |
-| One attempt lifted its fence on one node, and a second fenced the others. The third expelled those survivors. | A later fence counts as membership too. That trusts the operator not to begin a recovery on an old node. |
+| One attempt lifted its fence on one node, and a second fenced the others. The third expelled those survivors. | A later fence counts as membership too, [unless the node has lost entries](../bugs/excluded-node-rejoins-by-later-fence.md). |
 | An open session could recover after its superuser right or password had been revoked. | The stored roles are checked at the statement, and for the global group again after the plan. |
 | A recovery login could `SHOW` stored settings beyond `max_login_staleness`. It could read no table. | Every other statement verifies the login first. |
 | A snapshot from before the drop of a region failed with `58R01`. | It fails with `40001`, as documented. |
