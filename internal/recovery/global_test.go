@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionsql/internal/base/pgerror"
@@ -83,47 +84,59 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 // The rows of a read replica without synced entries, as after an upgrade or a snapshot, are ahead of its log position,
 // by a different amount on each.
 func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
-	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		connection, survivors := cluster.Connect(1), []clusterid.NodeID{6, 9}
-		servertest.Execute(t, connection, createPrices)
-		// Node 9 saves its store once that has further rows than that of node 6, and the same checkpoint.
-		// With different checkpoints, one would fetch a snapshot from the other after the restart.
-		behind, ahead := cluster.GetServer(6).Placement().Host.Engine, cluster.GetServer(9).Placement().Host.Engine
-		getState := func(engine *storage.Engine) storage.State {
-			return pgerror.Must(engine.Group(clusterid.GlobalGroup).LoadState())
+	t.Parallel()
+	// In about one cluster of ten, the two replicas take all their checkpoints one tick apart.
+	const maxClusterCount = 10
+	for count, hasRun := 0, false; !hasRun && !t.Failed(); count++ {
+		if count == maxClusterCount {
+			t.Fatalf("in %d clusters, node 9 has never had further rows than node 6 with the same checkpoint", count)
 		}
-		// Row n has committed by commitBounds[n-1].
-		commitBounds := []hlc.Timestamp{0}
-		const minRowCount, maxRowCount = 30, 1000
-		for id, isAhead := 2, false; id < minRowCount || !isAhead; id++ {
-			if id == maxRowCount {
-				t.Fatalf("after %d rows, node 9 has never had further rows than node 6 with the same checkpoint", id)
-			}
-			testutil.RequireNoError(t, behind.Flush())
-			saved := getState(behind)
-			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
-			commitBounds = append(commitBounds, cluster.GetServer(1).Placement().Host.Clock.Now())
-			after := getState(ahead)
-			isAhead = after.FlushedThrough > saved.FlushedThrough && after.Index == saved.Index
+		synctest.Test(t, func(t *testing.T) { hasRun = tryRestartingReadReplicas(t, servertest.Start(t, servertest.Options{})) })
+	}
+}
+
+// tryRestartingReadReplicas returns false, before any fault, if cluster does not reach the state that the test needs.
+func tryRestartingReadReplicas(t *testing.T, cluster *servertest.Cluster) bool {
+	connection, survivors := cluster.Connect(1), []clusterid.NodeID{6, 9}
+	servertest.Execute(t, connection, createPrices)
+	// Node 9 saves its store once that has further rows than that of node 6, and the same checkpoint.
+	// With different checkpoints, one would fetch a snapshot from the other after the restart.
+	behind, ahead := cluster.GetServer(6).Placement().Host.Engine, cluster.GetServer(9).Placement().Host.Engine
+	getState := func(engine *storage.Engine) storage.State {
+		return pgerror.Must(engine.Group(clusterid.GlobalGroup).LoadState())
+	}
+	// Row n has committed by commitBounds[n-1].
+	commitBounds := []hlc.Timestamp{0}
+	const minRowCount, maxRowCount = 30, 100
+	for id, isAhead := 2, false; id < minRowCount || !isAhead; id++ {
+		if id == maxRowCount {
+			return false
 		}
-		savedCount, _ := slices.BinarySearch(commitBounds, getState(ahead).FlushedThrough)
-		testutil.RequireNoError(t, ahead.Flush())
-		cluster.Kill(cluster.ListNodes()...)
-		for _, node := range survivors {
-			disk := cluster.CopyDisk(node)
-			testutil.RequireNoError(t, disk.RemoveAll(disk.PathJoin(servertest.DataDirectory, "witness")))
-			cluster.ReplaceDisk(node, disk)
-		}
-		cluster.Restart(survivors...)
-		waitUntilJoined(t, cluster, survivors...)
-		requireOutput(t, cluster, 6, destroyOthers(cluster, survivors...), "the read replica on node")
-		const query = "SELECT count(*) FROM prices"
-		count := servertest.QueryValue[int](t, cluster.Connect(9), query)
-		other, minimum := servertest.QueryValue[int](t, cluster.Connect(6), query), max(savedCount, 10)
-		if count < minimum || other != count {
-			t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least %d", count, other, minimum)
-		}
-	})
+		testutil.RequireNoError(t, behind.Flush())
+		saved := getState(behind)
+		servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
+		commitBounds = append(commitBounds, cluster.GetServer(1).Placement().Host.Clock.Now())
+		after := getState(ahead)
+		isAhead = after.FlushedThrough > saved.FlushedThrough && after.Index == saved.Index
+	}
+	savedCount, _ := slices.BinarySearch(commitBounds, getState(ahead).FlushedThrough)
+	testutil.RequireNoError(t, ahead.Flush())
+	cluster.Kill(cluster.ListNodes()...)
+	for _, node := range survivors {
+		disk := cluster.CopyDisk(node)
+		testutil.RequireNoError(t, disk.RemoveAll(disk.PathJoin(servertest.DataDirectory, "witness")))
+		cluster.ReplaceDisk(node, disk)
+	}
+	cluster.Restart(survivors...)
+	waitUntilJoined(t, cluster, survivors...)
+	requireOutput(t, cluster, 6, destroyOthers(cluster, survivors...), "the read replica on node")
+	const query = "SELECT count(*) FROM prices"
+	count := servertest.QueryValue[int](t, cluster.Connect(9), query)
+	other, minimum := servertest.QueryValue[int](t, cluster.Connect(6), query), max(savedCount, 10)
+	if count < minimum || other != count {
+		t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least %d", count, other, minimum)
+	}
+	return true
 }
 
 // The fence is lifted for a source that has failed since, and the other nodes are a quorum of the old log.

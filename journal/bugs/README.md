@@ -480,3 +480,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A publication had the wrong tables, or changes that no subscriber could apply](publication-has-wrong-rows.md) | Ancestors and `UNLOGGED` count, and each changed row needs an identity |
 | [A portal returned a row that was committed after its first fetch](portal-sees-later-commit.md) | It waits for the slowest clock, as a cursor does |
 | [An interrupted recovery on an excluded node made it a member again](excluded-node-rejoins-by-later-fence.md) | A later fence is no membership for a replica with lost entries |
+| [A recovery test could not reach its initial state](read-replica-test-misses-its-state.md) | Two replicas may take all checkpoints a tick apart, so the setup starts another cluster |
