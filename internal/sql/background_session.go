@@ -37,7 +37,7 @@ func (e *Engine) openOwnerSession(
 ) (expiry.Session, error) {
 	login, output := &Login{engine: e, parameters: parameters, catalog: catalog}, new(countingClient)
 	s, err := login.openSession(output, identity{
-		database: catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database), loginRole: catalog.GetRole(relation.Owner),
+		database: catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database), loginRole: catalog.GetRole(catalog.GetExpressionRole(relation)),
 	})
 	if err != nil {
 		return nil, err

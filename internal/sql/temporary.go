@@ -34,8 +34,8 @@ type temporaryState struct {
 // reserveTemporaryNamespace implements ddl.Request.ReserveTemporaryNamespace. A rollback does not release the name.
 func (s *Session) reserveTemporaryNamespace() (string, error) {
 	resolver := &s.txn.Schema.Resolver
-	if s.executor.IsRestricted {
-		return "", pgerror.New(pgerrcode.InsufficientPrivilege, "cannot create temporary table within security-restricted operation")
+	if err := s.execution.CheckUnrestricted("create temporary table"); err != nil {
+		return "", err
 	} else if resolver.TemporaryNamespace == "" {
 		resolver.TemporaryNamespace = s.engine.temporaryNamespaces.reserveName()
 		s.execution.SettingsVersion++

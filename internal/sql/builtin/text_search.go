@@ -39,12 +39,12 @@ func init() {
 	}
 	defineOperator("@@(text, tsquery) bool stable", func(c *Context, text, query Value) (_ Value, err error) {
 		defer pgerror.RecoverRaised(&err)
-		return types.NewBool(c.getTextQuery(query).Matches(c.NewConverter(c.getDefaultConfig()).BuildVector(text.Text()))), nil
+		return types.NewBool(c.getTextQuery(query).Matches(c.NewConverter(c.getDefaultConfig()).BuildVector(text.Text()), c.raiseIfCancelled)), nil
 	})
 	defineOperator("@@(text, text) bool stable", func(c *Context, text, words Value) (_ Value, err error) {
 		defer pgerror.RecoverRaised(&err)
 		converter := c.NewConverter(c.getDefaultConfig())
-		return types.NewBool(converter.BuildPlainQuery(words.Text()).Matches(converter.BuildVector(text.Text()))), nil
+		return types.NewBool(converter.BuildPlainQuery(words.Text()).Matches(converter.BuildVector(text.Text()), c.raiseIfCancelled)), nil
 	})
 	defineRanking("ts_rank", (*textsearch.Ranker).RankByFrequency)
 	defineRanking("ts_rank_cd", (*textsearch.Ranker).RankByCoverDensity)
@@ -107,8 +107,7 @@ func listTokens(c *Context, arguments []Value) (rows []Value, err error) {
 		return nil, pgerror.New(pgerrcode.UndefinedObject, `text search parser "%s" does not exist`, name)
 	}
 	defer pgerror.RecoverRaised(&err)
-	textsearch.Tokenize(arguments[1].Text(), func(kind textsearch.TokenKind, token string) {
-		c.raiseIfCancelled()
+	textsearch.Tokenize(arguments[1].Text(), c.raiseIfCancelled, func(kind textsearch.TokenKind, token string) {
 		rows = append(rows, newInt(int(kind)), types.NewString(token))
 		types.RaiseIfTooLarge(len(rows) * rows[0].MemorySize())
 	})
@@ -161,8 +160,9 @@ func (c *Context) getTextQuery(v Value) *textsearch.Query {
 	return query
 }
 
-func matchVector(c *Context, vector, query Value) (Value, error) {
-	return types.NewBool(c.getTextQuery(query).Matches(vector.TextVector())), nil
+func matchVector(c *Context, vector, query Value) (_ Value, err error) {
+	defer pgerror.RecoverRaised(&err)
+	return types.NewBool(c.getTextQuery(query).Matches(vector.TextVector(), c.raiseIfCancelled)), nil
 }
 
 func defineRanking(name string, rank func(*textsearch.Ranker, textsearch.Vector, *textsearch.Query) float32) {

@@ -63,7 +63,7 @@ func rejectParameters(node *pg_query.Node) {
 func (s *statement) newScope() *plan.Scope {
 	s.checkCancellation()
 	environment := *s.Environment
-	environment.Source = ""
+	environment.Source, environment.HasBoundCalls = "", true
 	return plan.NewScope(&environment)
 }
 

@@ -136,7 +136,7 @@ func (m *Manager) processUpgradeBatch(ctx context.Context, txn kv.Txn, batch *jo
 	}
 	session := &jobspb.Session{Database: catalog.GetNamespace(layout.Table.Namespace).Database, SessionRole: schema.RootRoleOID}
 	environment, execution := m.newBatchContext(ctx, txn, session, catalog)
-	defer execution.Host.RestrictTo(layout.Table.Owner)()
+	defer restrictToStoredRows(execution.Host, environment.Catalog, layout.Table)()
 	checker := pgerror.Must(dml.NewIntegrityChecker(environment, execution, layout.Table))
 	check := []func(int, []kv.Pair) error{
 		staleEntriesPass: checker.RepairStaleEntries, missingEntriesPass: checker.RepairMissingEntries,

@@ -88,6 +88,7 @@ func (s *statement) storeBoundValue(node *pg_query.Node, t types.Type, isRange b
 	}
 	rejectParameters(node)
 	scope := s.newScope()
+	scope.Environment.HasBoundCalls = false
 	value := pgerror.Must(pgerror.Must(scope.CompileAssignment(node, t, "partition bound")).Eval(scope.NewState(s.Context)))
 	if value.IsNull() && isRange {
 		fail(pgerrcode.InvalidObjectDefinition, "cannot specify NULL in range bound")
@@ -219,11 +220,12 @@ func (s *statement) alterPartitions(alter *pg_query.AlterTableStmt, command *pg_
 	} else if s.resolveAlteredRelation(alter.Relation, alter.Objtype, alter.MissingOk) == nil {
 		return
 	}
-	parent, partition := s.resolvePartitionedTable(alter.Relation), s.resolveOwnedRelation(definition.Name, schema.TableKind)
+	parent := s.resolvePartitionedTable(alter.Relation)
 	if command.Subtype == pg_query.AlterTableType_AT_DetachPartition {
-		s.detachPartition(parent, partition)
+		s.detachPartition(parent, s.resolveRelation(definition.Name, schema.TableKind))
 		return
 	}
+	partition := s.resolveOwnedRelation(definition.Name, schema.TableKind)
 	if partition.PartitionBound != nil {
 		fail(pgerrcode.WrongObjectType, `"%s" is already a partition`, partition.Name)
 	} else if partition == parent || slices.Contains(s.editor.ListDescendants(partition), parent) {

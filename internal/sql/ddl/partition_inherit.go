@@ -88,15 +88,33 @@ func (b *tableBuilder) checkOnlyKeyword(parent, original *schema.Table) {
 	} else if len(b.table.ForeignKeys) > len(original.ForeignKeys) {
 		fail(pgerrcode.WrongObjectType, `cannot use ONLY for foreign key on partitioned table "%s"`, parent.Name)
 	}
+	if b.changesColumnsOrChecks(original) {
+		pgerror.Raise(&pgerror.Error{Code: pgerrcode.InvalidTableDefinition, Hint: "Do not specify the ONLY keyword.",
+			Message: fmt.Sprintf(`this change of "%s" must be applied to its partition "%s" too`, parent.Name, original.Name)})
+	}
+}
+
+func (b *tableBuilder) changesColumnsOrChecks(original *schema.Table) bool {
 	extractDefinition := func(t *schema.Table) *schema.Table {
 		return &schema.Table{
 			Columns: slices.DeleteFunc(append([]schema.Column{}, t.Columns...), func(c schema.Column) bool { return c.Hidden }),
 			Checks:  slices.DeleteFunc(append([]schema.Check{}, t.Checks...), func(c schema.Check) bool { return c.IsPartitionBound }),
 		}
 	}
-	if len(b.change.Conversions) > 0 || !schema.Equal(extractDefinition(b.table), extractDefinition(original)) {
-		pgerror.Raise(&pgerror.Error{Code: pgerrcode.InvalidTableDefinition, Hint: "Do not specify the ONLY keyword.",
-			Message: fmt.Sprintf(`this change of "%s" must be applied to its partition "%s" too`, parent.Name, original.Name)})
+	return len(b.change.Conversions) > 0 || !schema.Equal(extractDefinition(b.table), extractDefinition(original))
+}
+
+// checkPartitionPrivileges keeps the owner of parent from putting code into the partition original of another owner.
+func (b *tableBuilder) checkPartitionPrivileges(parent, original *schema.Table) {
+	isAlteration := b.Statement.GetAlterTableStmt() != nil || b.Statement.GetRenameStmt().GetRelation() != nil
+	index := b.Statement.GetIndexStmt()
+	// As in PostgreSQL, an index needs no privilege, unless its build would evaluate expressions as an unrelated role.
+	runsCode := index != nil && !b.editor.HasPrivilegesOf(parent.Owner, b.editor.GetExpressionRole(original)) &&
+		len(listRowExpressions(b.table)) > len(listRowExpressions(original))
+	if b.Statement.GetCreateTrigStmt() != nil && !schema.Equal(b.table, original) {
+		b.requirePrivilege(original, schema.CreateTrigger)
+	} else if runsCode || isAlteration && b.changesColumnsOrChecks(original) {
+		requireOwner(b.statement, original)
 	}
 }
 
@@ -133,6 +151,7 @@ func (s *statement) updatePartitions(parent *schema.Table, depth int) {
 			b.inheritLocality(parent, old)
 			b.followParentParameters(parent, old)
 			b.checkOnlyKeyword(parent, partition)
+			b.checkPartitionPrivileges(parent, partition)
 		}
 		if !schema.Equal(b.table, b.original) || len(b.change.Conversions) > 0 {
 			b.finish()

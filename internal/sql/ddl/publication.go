@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/kvrow"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -210,7 +211,9 @@ func (b *tableBuilder) storeRowFilter(node *pg_query.Node) string {
 	environment.OnRoutineUse = func(*pg_query.FuncCall, *schema.Routine) { rejectFilter("User-defined functions are not allowed.") }
 	scope := plan.NewScope(&environment)
 	scope.AddRow(b.table, b.table.Name)
-	pgerror.Must(scope.CompileCondition(node, "PUBLICATION WHERE"))
+	if exec.Contains(pgerror.Must(scope.CompileCondition(node, "PUBLICATION WHERE")), exec.IsDomainCheck) {
+		rejectFilter("User-defined types are not allowed.")
+	}
 	text := b.storeExpression(node, usage)
 	if !isImmutable(b.compileCondition(text, usage)) {
 		rejectFilter("Mutable functions are not allowed.")

@@ -210,6 +210,15 @@ func (s OperatorSession) newContext(
 	environment, execution, err := s.Sessions.NewContext(ctx, state, catalog)
 	pgerror.Raise(err)
 	execution.Txn = txn
-	execution.Host.RestrictTo(relation.Owner) // The copy is discarded afterwards.
+	restrictToStoredRows(execution.Host, catalog, relation) // The copy is discarded afterwards.
 	return environment, execution
+}
+
+// restrictToStoredRows precedes a pass that repeats the expressions of relation for its rows, whose writers needed EXECUTE.
+func restrictToStoredRows(host exec.Host, catalog *schema.Catalog, relation *schema.Table) (restore func()) {
+	endRestriction, previous := host.RestrictTo(catalog.GetExpressionRole(relation)), host.AllowCallsOf(schema.RootRoleOID)
+	return func() {
+		host.AllowCallsOf(previous)
+		endRestriction()
+	}
 }

@@ -117,7 +117,7 @@ func (s *statement) revalidateRoutine(routine *schema.Routine, object *schema.Ob
 	}
 	defer s.checkCancellation()
 	environment := *s.Environment
-	environment.User, environment.Source = schema.RootRoleOID, ""
+	environment.User, environment.Source, environment.HasBoundCalls = schema.RootRoleOID, "", true
 	environment.Database = s.editor.GetDatabase(s.editor.GetNamespace(routine.Namespace).Database).Name
 	return pgerror.Catch(func() {
 		for _, parameter := range routine.Parameters {

@@ -177,7 +177,7 @@ func isWholeDate(text string) bool {
 func (b *tableBuilder) inferLiteralTypes(owner *schema.Table, tree *pg_query.Node) map[*pg_query.String]types.Type {
 	b.checkCancellation()
 	inferred, environment := map[*pg_query.String]types.Type{}, *b.Environment
-	environment.Source = ""
+	environment.Source, environment.HasBoundCalls = "", true
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) { inferred[literal] = t }
 	scope := plan.NewScope(&environment)
 	scope.AddRow(owner, owner.Name)

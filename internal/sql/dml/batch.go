@@ -194,8 +194,7 @@ func (b *batch) areIdentical(t types.Type, first, second types.Value) bool {
 
 func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	if index.IsInverted {
-		b.writeInvertedIndex(index, change)
-		return nil
+		return b.writeInvertedIndex(index, change)
 	}
 	hadEntry, hasEntry := index.hasRow(change.oldRow), index.hasRow(change.newRow)
 	changed := change.changed & index.ColumnSet

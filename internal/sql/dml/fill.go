@@ -106,7 +106,7 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 			if err != nil {
 				return err
 			}
-			generate = value.Eval
+			generate, r.callsRoutines = value.Eval, r.callsRoutines || exec.MayCallRoutine(value)
 			excludesNull := source.Change.Target.GetColumn(id).NotNull || isRandomCall(value)
 			r.hasNullableFill = r.hasNullableFill || !excludesNull
 		}

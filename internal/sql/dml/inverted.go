@@ -28,14 +28,14 @@ func (x *indexRule) iterateEntries(row []types.Value) func(yield func() bool) {
 }
 
 // writeInvertedIndex writes only the entries that differ between the two versions of the row.
-func (b *batch) writeInvertedIndex(index *indexRule, change *rowChange) {
+func (b *batch) writeInvertedIndex(index *indexRule, change *rowChange) error {
 	hadEntries, hasEntries := index.hasRow(change.oldRow), index.hasRow(change.newRow)
 	keepsPrimaryKey := change.changed&index.ColumnSet == 0
 	isChanged := func(source table.KeyColumn) bool {
 		return !b.areIdentical(source.Type, change.oldRow[source.Ordinal], change.newRow[source.Ordinal])
 	}
 	if hadEntries && hasEntries && keepsPrimaryKey && !slices.ContainsFunc(index.TokenSources, isChanged) {
-		return
+		return nil
 	}
 	b.oldTokens, b.newTokens = b.oldTokens[:0], b.newTokens[:0]
 	if hadEntries {
@@ -44,15 +44,20 @@ func (b *batch) writeInvertedIndex(index *indexRule, change *rowChange) {
 	if hasEntries {
 		b.newTokens, b.value = index.ListTokens(b.newTokens, change.newRow), index.EncodeValue(b.value, change.newRow)
 	}
-	writeDifference := func(tokens, otherTokens []inverted.Token, row []types.Value, home clusterid.RegionID, value []byte) {
+	writeDifference := func(tokens, otherTokens []inverted.Token, row []types.Value, home clusterid.RegionID, value []byte) error {
 		for _, token := range tokens {
-			if _, isShared := slices.BinarySearch(otherTokens, token); !isShared || !keepsPrimaryKey {
+			if err := b.state.CheckCancellation(); err != nil {
+				return err
+			} else if _, isShared := slices.BinarySearch(otherTokens, token); !isShared || !keepsPrimaryKey {
 				index.SetToken(row, token)
 				b.newKey = index.AppendKey(b.newKey[:0], home, row)
 				b.bufferWrite(b.newKey, value, kvrow.AllColumns)
 			}
 		}
+		return nil
 	}
-	writeDifference(b.oldTokens, b.newTokens, change.oldRow, change.oldHome, nil)
-	writeDifference(b.newTokens, b.oldTokens, change.newRow, change.newHome, b.value)
+	if err := writeDifference(b.oldTokens, b.newTokens, change.oldRow, change.oldHome, nil); err != nil {
+		return err
+	}
+	return writeDifference(b.newTokens, b.oldTokens, change.newRow, change.newHome, b.value)
 }

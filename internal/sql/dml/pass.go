@@ -20,7 +20,7 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 		return err
 	}
 	if c.Host != nil {
-		defer c.Host.RestrictTo(source.Owner)()
+		defer restrictBackfill(environment, c, source)()
 	}
 	w := b.writer
 	decoder, lock := w.layout.Primary().NewDecoder(w.rebuild.readOrdinals), kv.NoLock
@@ -37,6 +37,15 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 		}
 		return b.flushIfFull()
 	}))
+}
+
+// restrictBackfill precedes the evaluation of the expressions of source for its Change.
+func restrictBackfill(environment *plan.Environment, c *exec.Context, source *schema.Table) (restore func()) {
+	endRestriction, previous := c.Host.RestrictTo(environment.Catalog.GetExpressionRole(source)), c.Host.AllowCallsOf(source.Change.User)
+	return func() {
+		c.Host.AllowCallsOf(previous)
+		endRestriction()
+	}
 }
 
 func newBackfillWriter(environment *plan.Environment, c *exec.Context, source *schema.Table) (*rowWriter, error) {

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"bytes"
 	"slices"
 	"strings"
@@ -40,6 +41,8 @@ type rebuild struct {
 	// localIndexes are the target indexes whose keys cannot have a duplicate in another home.
 	localIndexes  map[schema.OID]bool
 	logsDeletions bool
+	// callsRoutines is set if conversions or fills may do so.
+	callsRoutines bool
 }
 
 // rebuiltRow replaces the target entries of one row. A primary entry comes first.
@@ -87,6 +90,7 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 			value = exec.NewColumnRef(column.Type, source.firstSlot+sourceOrdinal)
 		}
 		r.conversions = append(r.conversions, assignment{ordinal, value})
+		r.callsRoutines = r.callsRoutines || exec.MayCallRoutine(value)
 	}
 	r.readOrdinals = append(source.layout.ListPrimaryKeyOrdinals(),
 		source.listReadOrdinals(source.firstSlot, listValues(r.conversions)...)...)
@@ -175,10 +179,13 @@ func (r *rebuild) enterEnvironment(s *exec.State) (previous types.Env) {
 }
 
 // runAsAuthor calls evaluate for expressions of the schema change itself. A backfill evaluates those as the role that
-// has written them.
+// has written them, and a concurrent writer at most as that role if it has its privileges.
 func (b *batch) runAsAuthor(evaluate func() error) error {
-	if b.isBackfill && b.state.Host != nil {
-		defer b.state.Host.SetActingUser(b.state.Host.SetActingUser(b.table.Change.User))
+	if host, author := b.state.Host, b.table.Change.User; host != nil && b.isBackfill {
+		defer host.SetActingUser(host.SetActingUser(author))
+	} else if host != nil && b.rebuild.callsRoutines {
+		defer host.AllowCallsOf(host.AllowCallsOf(author))
+		defer host.DropPrivilegesTo(cmp.Or(author, b.table.Owner))()
 	}
 	return evaluate()
 }

@@ -302,6 +302,9 @@ func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home clusterid.R
 
 // extendStoredRow is extendRow, but leaves row out of the incomplete and verified indexes whose expressions fail for it.
 func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home clusterid.RegionID, failedIndexes uint64, err error) {
+	if r.hasIndexExpressions && s.Host != nil { // The writer of row needed EXECUTE. PostgreSQL does not repeat those calls.
+		defer s.Host.AllowCallsOf(s.Host.AllowCallsOf(schema.RootRoleOID))
+	}
 	home, err = r.computeExtension(s, row, &failedIndexes)
 	return home, failedIndexes, err
 }

@@ -40,7 +40,7 @@ func DeriveEntries(
 	if err != nil {
 		return err
 	}
-	defer c.Host.RestrictTo(source.Owner)()
+	defer restrictBackfill(environment, c, source)()
 	decoder := b.layout.Primary().NewDecoder(b.rebuild.readOrdinals)
 	for _, pair := range rows {
 		if err := decoder.Decode(pair.Key, pair.Row, b.oldRow); err != nil {

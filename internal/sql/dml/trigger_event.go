@@ -143,6 +143,10 @@ func (q *eventQueue) addTriggerEvents(w *rowWriter, change *rowChange, triggers 
 		switch {
 		case !isEnabled || err != nil:
 		case q.state.ConstraintModes.IsTriggerDeferred(t.Trigger):
+			// It would fire with the privileges of the session.
+			if err := q.state.CheckUnrestricted("fire deferred trigger"); err != nil {
+				return err
+			}
 			oldRow, newRow := t.set.splitRows(values)
 			q.deferred = append(q.deferred, exec.DeferredTrigger{Table: w.table.OID, Trigger: t.OID, Event: t.set.event, Old: oldRow, New: newRow})
 			err = q.state.Reserve(deferredTriggerBytes + types.MeasureValues(values))

@@ -24,6 +24,12 @@ func (e *DomainCheck) Eval(s *State) (types.Value, error) {
 	return value, err
 }
 
+// IsDomainCheck reports whether expression is a *DomainCheck.
+func IsDomainCheck(expression Expr) bool {
+	_, ok := expression.(*DomainCheck)
+	return ok
+}
+
 func (e *DomainCheck) getLabel() string { return "::" + e.Result.String() }
 
 // Validator holds the compiled domain constraints of Type and of its parts.
@@ -57,7 +63,7 @@ func (v *Validator) CheckValue(s *State, value types.Value, isStored bool) (err 
 		}
 	} else if record := value.Record(); record != nil {
 		for i := 0; i < min(len(v.Fields), len(record.Values)) && err == nil; i++ {
-			err = v.Fields[i].CheckValue(s, record.Values[i], isStored)
+			err = cmp.Or(v.Fields[i].CheckValue(s, record.Values[i], isStored), s.CheckCancellation())
 		}
 	}
 	if err != nil {
@@ -71,7 +77,9 @@ func (v *Validator) CheckValue(s *State, value types.Value, isStored bool) (err 
 			continue
 		}
 		s.Slots[v.Slot] = value
-		if result, err := condition.Eval(s); err != nil {
+		if err := s.CheckCancellation(); err != nil { // Conditions that cast to other domains take exponential time.
+			return err
+		} else if result, err := condition.Eval(s); err != nil {
 			return err
 		} else if !result.IsNull() && !result.Bool() {
 			violation := pgerror.New(pgerrcode.CheckViolation, `value for domain %s violates check constraint "%s"`,

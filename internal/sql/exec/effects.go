@@ -31,6 +31,9 @@ func GetEffects(expression Expr) (effects builtin.Effects) {
 	return effects
 }
 
+// MayCallRoutine reports whether expression, which has no subquery, may call a user-defined function.
+func MayCallRoutine(expression Expr) bool { return GetEffects(expression).HasAny(builtin.ReadsTables) }
+
 // CanEvaluateInAdvance reports whether expression needs no row, and a further evaluation is unobservable even if it fails.
 func CanEvaluateInAdvance(expression Expr) bool {
 	return IsStatementConstant(expression) && GetEffects(expression) == 0

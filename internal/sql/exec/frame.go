@@ -3,7 +3,10 @@ package exec
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/base/arena"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
@@ -76,6 +79,11 @@ type Host interface {
 	// RestrictTo is SetActingUser until the call of restore, which also undoes all changes of settings. It keeps the
 	// functions that user has put into a table from using or changing the session of a more privileged role.
 	RestrictTo(user schema.OID) (restore func())
+	// DropPrivilegesTo is RestrictTo if current_user has the privileges of user, and else does nothing. It never raises
+	// privileges, because the session controls the search path by which the functions of user resolve names.
+	DropPrivilegesTo(user schema.OID) (restore func())
+	// AllowCallsOf also lets expressions call the routines on which author has EXECUTE. Zero stands for no role.
+	AllowCallsOf(author schema.OID) (previous schema.OID)
 	// ForbidWrites makes each statement that can write one of relations fail, until the call of restore. A schema change
 	// passes over their rows once, and its functions do not see their new descriptors.
 	ForbidWrites(relations []schema.OID) (restore func())
@@ -84,6 +92,14 @@ type Host interface {
 	GuessHome(index *table.Index, key []byte) clusterid.RegionID
 	// FinishAnalysis follows the statement of an EXPLAIN ANALYZE. It commits one that is a whole transaction.
 	FinishAnalysis(writes bool) (Analysis, error)
+}
+
+// CheckUnrestricted returns 42501 within Host.RestrictTo. action completes the message "cannot ...".
+func (c *Context) CheckUnrestricted(action string) error {
+	if c.IsRestricted {
+		return pgerror.New(pgerrcode.InsufficientPrivilege, "cannot %s within security-restricted operation", action)
+	}
+	return nil
 }
 
 // announceRead informs RemoteReads, if that applies to a request for the keys that getKey marks as read.

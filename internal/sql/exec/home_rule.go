@@ -17,6 +17,7 @@ type HomeRule struct {
 	Ordinals []int
 	// Region is the expression of a generated region column, over the slots of the read.
 	Region Expr
+	CallsRoutines bool
 	// Parent is the index that the foreign key of region_from references.
 	Parent *table.Index
 }
@@ -96,6 +97,11 @@ func (r *indexReader) decodeRuleColumns(start []byte, row []types.Value) bool {
 func (r *indexReader) computeHome() (home clusterid.RegionID, err error) {
 	restoreRounding := r.s.SuspendFloatRounding()
 	defer restoreRounding()
+	// A reader has not asked for the owner's functions to run.
+	if host, owner := r.s.Host, r.access.Index.Layout.Table.Owner; host != nil && r.access.HomeRule.CallsRoutines {
+		defer host.AllowCallsOf(host.AllowCallsOf(owner))
+		defer host.DropPrivilegesTo(owner)()
+	}
 	err = pgerror.Catch(func() {
 		if region := pgerror.Must(r.access.HomeRule.Region.Eval(r.s)); !region.IsNull() {
 			home, _ = r.access.Index.Layout.FindHome(region.Text())

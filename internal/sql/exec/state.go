@@ -64,6 +64,8 @@ type Context struct {
 	// DeferredTriggers belong to Txn too. Savepoints share the slice, so only its end is ever written.
 	DeferredTriggers         []DeferredTrigger
 	IsFiringDeferredTriggers bool
+	// IsRestricted is set within Host.RestrictTo.
+	IsRestricted bool
 	// Transition is that of the innermost running trigger.
 	Transition *TransitionTables
 	// IsReplica stands for session_replication_role = 'replica'.

@@ -49,6 +49,8 @@ type Statement struct {
 	Accesses         []Access
 	// Routines are the user-defined functions and procedures that the statement calls.
 	Routines []*schema.Routine
+	// NamedCalls are the calls that the statement or its views name. They need EXECUTE even if they never run.
+	NamedCalls []RoutineCall
 	// OutputArguments is parallel to the Columns of a CALL. It has the argument of each, or nil if that is no parameter.
 	OutputArguments []*Parameter
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
@@ -254,4 +256,10 @@ func (c *Cursor) Close() {
 		c.maybeCollectWorkingSet()
 		c.statement.cursors.Put(c)
 	}
+}
+
+// RoutineCall is one call of Routine in a statement.
+type RoutineCall struct {
+	Routine  *schema.Routine
+	Function *builtin.Function
 }

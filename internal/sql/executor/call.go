@@ -41,6 +41,8 @@ type Call struct {
 	NeedsView bool
 	// IsAtomic is set within a routine that must not end the transaction.
 	IsAtomic bool
+	// Author, unless zero, is the argument of exec.Host.AllowCallsOf. A routine does not inherit it from its caller.
+	Author schema.OID
 	// IsInSubtransaction is set within RunInSubtransaction.
 	IsInSubtransaction bool
 	depth, stackBytes  int
@@ -50,6 +52,28 @@ type Call struct {
 type Activation interface {
 	// AppendStack adds to context a line for the position in this call and in each of its callers.
 	AppendStack(context string) string
+}
+
+// CheckExecutable returns 42501 unless the running expression may call routine.
+func (x *Executor) CheckExecutable(routine *schema.Routine) error {
+	grant := executeGrant{x.Txn.Schema.Catalog, routine, x.Settings.GetUser(), x.Call.Author}
+	if grant == x.latestGrant {
+		return nil
+	}
+	if !grant.catalog.HasPrivilege(grant.author, routine, schema.Execute) {
+		if err := grant.catalog.CheckPrivilege(grant.user, routine, schema.Execute); err != nil {
+			return err
+		}
+	}
+	x.latestGrant = grant
+	return nil
+}
+
+// executeGrant is the input of a successful CheckExecutable.
+type executeGrant struct {
+	catalog      *schema.Catalog
+	routine      *schema.Routine
+	user, author schema.OID
 }
 
 // EnterCall accounts for a call that needs stackBytes.

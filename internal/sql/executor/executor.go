@@ -69,8 +69,6 @@ type Executor struct {
 	// OriginRegion, unless empty, is the region of the gateway on whose behalf another node runs the statements.
 	OriginRegion string
 	Call         Call
-	// IsRestricted is set while code of a relation's owner runs for another user, whose session it must not change.
-	IsRestricted bool
 	// MayHaveOutdatedTypes is set if the schema may have changed since Open, so that a routine has values of earlier types.
 	MayHaveOutdatedTypes bool
 
@@ -85,6 +83,7 @@ type Executor struct {
 	stepCount, noticeCount uint
 	// alteredRelations is the argument of ForbidWrites.
 	alteredRelations []schema.OID
+	latestGrant executeGrant
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.

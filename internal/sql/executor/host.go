@@ -37,13 +37,25 @@ func (h planHost) SetActingUser(user schema.OID) (previous schema.OID) {
 
 func (h planHost) RestrictTo(user schema.OID) (restore func()) {
 	previous, values, committed := h.SetActingUser(user), h.Settings.Values, h.Settings.Committed
-	wasRestricted := h.IsRestricted
-	h.IsRestricted = true
+	wasRestricted := h.Context.IsRestricted
+	h.Context.IsRestricted = true
 	return func() {
-		h.IsRestricted = wasRestricted
+		h.Context.IsRestricted = wasRestricted
 		h.Settings.Replace(values, committed)
 		h.SetActingUser(previous)
 	}
+}
+
+func (h planHost) DropPrivilegesTo(user schema.OID) (restore func()) {
+	if current := h.Settings.GetUser(); current != user && h.Txn.Schema.Catalog.HasPrivilegesOf(current, user) {
+		return h.RestrictTo(user)
+	}
+	return func() {}
+}
+
+func (h planHost) AllowCallsOf(author schema.OID) (previous schema.OID) {
+	previous, h.Call.Author = h.Call.Author, author
+	return previous
 }
 
 func (h planHost) ForbidWrites(relations []schema.OID) (restore func()) {

@@ -51,10 +51,16 @@ func getNotifications(c *builtin.Context) (*sqltxn.Notifications, error) {
 // RunNotificationStatement runs a LISTEN, UNLISTEN or NOTIFY, and returns its command tag.
 func (x *Executor) RunNotificationStatement(node *pg_query.Node) (tag string, err error) {
 	notifications := &x.Txn.Notifications
+	changeChannel := func(tag, channel string, listens bool) (string, error) {
+		if err := x.Context.CheckUnrestricted("execute " + tag); err != nil {
+			return tag, err
+		}
+		return tag, notifications.ChangeChannel(channel, listens)
+	}
 	if listen := node.GetListenStmt(); listen != nil {
-		return "LISTEN", notifications.ChangeChannel(listen.Conditionname, true)
+		return changeChannel("LISTEN", listen.Conditionname, true)
 	} else if unlisten := node.GetUnlistenStmt(); unlisten != nil {
-		return "UNLISTEN", notifications.ChangeChannel(unlisten.Conditionname, false)
+		return changeChannel("UNLISTEN", unlisten.Conditionname, false)
 	}
 	return "NOTIFY", notifications.Notify(node.GetNotifyStmt().Conditionname, node.GetNotifyStmt().Payload)
 }

@@ -107,6 +107,7 @@ func (x *Executor) compilePlan(st *Statement, key planKey, declaredTypes []types
 	x.node.Plans.Inc()
 	environment := x.NewEnvironment(st.Source)
 	environment.IsDayFirst, environment.Location, environment.Variables = key.isDayFirst, key.location, st.Variables
+	environment.HasBoundCalls = st.HasBoundCalls
 	environment.Statistics, statistics.LocalRegion = statistics, x.Context.LocalRegion
 	if x.node.GetTableStatistics != nil {
 		statistics.GetTable = x.node.GetTableStatistics

@@ -20,6 +20,8 @@ type Statement struct {
 	// IsInner marks the query within a utility statement or a routine, which another node cannot find by its text.
 	IsInner   bool
 	Variables plan.Variables
+	// HasBoundCalls is that of plan.Environment.
+	HasBoundCalls bool
 	// Fingerprint is the start of the text, without literals and comments.
 	Fingerprint string
 	History     sqltxn.History

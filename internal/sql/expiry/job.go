@@ -41,7 +41,7 @@ type Session interface {
 	Close()
 }
 
-// SessionOpener starts a Session of the owner of relation, with the startup parameters of a client. It ends with ctx.
+// SessionOpener starts a Session of the schema.Catalog.GetExpressionRole of relation, with the startup parameters of a client. It ends with ctx.
 type SessionOpener func(ctx context.Context, catalog *schema.Catalog, relation *schema.Table, parameters map[string]string) (Session, error)
 
 type service struct {

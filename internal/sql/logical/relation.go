@@ -149,7 +149,8 @@ func (r *relation) compileFilters(d *Decoder) {
 		return
 	}
 	environment := *d.Environment
-	environment.Catalog = r.catalog
+	// No code of the table's owner runs as the consumer, even if a domain has got a check since the filter was stored.
+	environment.Catalog, environment.Routines, environment.SkipsDomainChecks = r.catalog, nil, true
 	scope := plan.NewScope(&environment)
 	r.filterSlot, r.filters = scope.AddRow(r.table, r.table.Name), make([]exec.Expr, len(r.entries))
 	for i, entry := range r.entries {

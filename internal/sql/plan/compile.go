@@ -60,6 +60,13 @@ type Environment struct {
 	LocksRowsAtFetch bool
 	// IsStored is set for text from the catalog, which may have calls that only an earlier release accepts.
 	IsStored bool
+	// HasBoundCalls is set for text in which each call of a routine is qualified, so that no routine on the search path
+	// can hide a built-in function. IsStored implies it.
+	HasBoundCalls bool
+	// SkipsDomainChecks makes a cast to a domain one to its base type.
+	SkipsDomainChecks bool
+	// isTableExpression is set for a default, check, key or condition, which a statement compiles but may never evaluate.
+	isTableExpression bool
 	// Statistics may be nil.
 	Statistics *Statistics
 	// Source is the text to which the tree's locations refer. Without it errors have no position.

@@ -36,7 +36,7 @@ func (s *Scope) CompileValidator(t types.Type) (_ *exec.Validator, err error) {
 
 // getValidator returns nil if no constraint applies to the values of t.
 func (c *compiler) getValidator(t types.Type) *exec.Validator {
-	if !t.ContainsDomain() {
+	if !t.ContainsDomain() || c.environment.SkipsDomainChecks {
 		return nil
 	}
 	validator, isCompiled := c.validators[t.GetCatalogOID()]

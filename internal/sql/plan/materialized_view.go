@@ -22,7 +22,8 @@ func CompileMaterializedQuery(environment *Environment, view *schema.Table) (*ex
 	})
 }
 
-// CheckPrivileges returns 42501 unless user may run statement.
+// CheckPrivileges returns 42501 unless user may run statement, which no other goroutine may have yet. The calls that it
+// does not authorize are checked when they run.
 func CheckPrivileges(catalog *schema.Catalog, user schema.OID, statement *exec.Statement) error {
 	for _, access := range statement.Accesses {
 		role := user
@@ -33,7 +34,13 @@ func CheckPrivileges(catalog *schema.Catalog, user schema.OID, statement *exec.S
 			return err
 		}
 	}
-	return catalog.CheckExecutable(user, statement.Routines)
+	for _, call := range statement.NamedCalls {
+		if err := catalog.CheckPrivilege(user, call.Routine, schema.Execute); err != nil {
+			return err
+		}
+		call.Function.IsAuthorized = true
+	}
+	return nil
 }
 
 // rejectUnpopulated makes each execution fail. The statement still compiles, as the query of another view must.

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -56,10 +57,16 @@ func (s *Scope) listRoutines(call *pg_query.FuncCall) []*schema.Routine {
 		if len(call.Funcname) == 1 {
 			return nil
 		}
+	} else if s.Environment.HasBoundCalls && len(call.Funcname) == 1 && isBuiltinName(names[1]) {
+		return nil
 	}
 	routines, err := resolver.ListOverloads(names[len(names)-2], names[len(names)-1])
 	s.checkAt(call.Location, err)
 	return routines
+}
+
+func isBuiltinName(name string) bool {
+	return len(builtin.ListOverloads(name)) > 0 || pgnames.HasName(pgnames.Function, name)
 }
 
 func (s *Scope) getType(oid schema.OID) types.Type {
@@ -295,6 +302,9 @@ func (s *Scope) linkRoutine(routine *schema.Routine, function *builtin.Function)
 		function.Eval = func(*builtin.Context, []types.Value) (types.Value, error) { return types.Null, ErrNoExecutor }
 	}
 	s.statement.Routines = append(s.statement.Routines, routine)
+	if !s.Environment.isTableExpression {
+		s.statement.NamedCalls = append(s.statement.NamedCalls, exec.RoutineCall{Routine: routine, Function: function})
+	}
 }
 
 // ErrNoExecutor is the result of a routine where only built-in functions can run, as in constant folding.

@@ -80,7 +80,7 @@ func (s *Scope) compileStored(
 		return nil, err
 	}
 	scope, environment := *s, *s.Environment
-	scope.Environment, environment.IsStored = &environment, true
+	scope.Environment, environment.IsStored, environment.isTableExpression = &environment, true, true
 	value, err := compile(&scope, node)
 	cause, ok := errors.AsType[*pgerror.Error](err)
 	if !ok || !isDefinitionError(cause.Code) {

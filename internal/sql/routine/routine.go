@@ -82,6 +82,7 @@ func parseProgram(routine *schema.Routine, transition plan.TransitionTables) (*p
 	p.statements = make([]executor.Statement, len(p.Queries))
 	for i, query := range p.Queries {
 		p.statements[i].Statement, p.statements[i].IsInner = query.Statement, true
+		p.statements[i].HasBoundCalls = routine.BodyForm != schema.StringBody
 		p.statements[i].Variables = plan.Variables{
 			Names: query.Names, PrefersColumn: p.VariableConflict == "use_column", PrefersVariable: p.VariableConflict == "use_variable",
 			Transition: transition,
@@ -94,7 +95,7 @@ func parseProgram(routine *schema.Routine, transition plan.TransitionTables) (*p
 func (Linker) LinkRoutine(routine *schema.Routine, resolved *builtin.Function) {
 	if !routine.ReturnsSet {
 		resolved.Eval = func(c *builtin.Context, arguments []types.Value) (result types.Value, err error) {
-			err = runCall(c, routine, func(a *activation) {
+			err = runCall(c, routine, resolved, func(a *activation) {
 				a.runFunction(resolved, arguments)
 				result = a.result
 			})
@@ -104,7 +105,7 @@ func (Linker) LinkRoutine(routine *schema.Routine, resolved *builtin.Function) {
 	}
 	resolved.Generate = func(c *builtin.Context, arguments []types.Value) (builtin.Generator, error) {
 		var results []types.Value
-		err := runCall(c, routine, func(a *activation) {
+		err := runCall(c, routine, resolved, func(a *activation) {
 			a.runFunction(resolved, arguments)
 			results = a.results
 		})
@@ -150,8 +151,14 @@ type callState struct {
 	resultBudget rowBudget
 }
 
-// runCall calls run with a new activation of routine, under the routine's user and settings.
-func runCall(c *builtin.Context, routine *schema.Routine, run func(*activation)) error {
+// runCall calls run with a new activation of routine, under the routine's user and settings. Every call in an expression
+// passes here, so none can skip the EXECUTE privilege.
+func runCall(c *builtin.Context, routine *schema.Routine, resolved *builtin.Function, run func(*activation)) error {
+	if x := executor.FromContext(c); x != nil && !resolved.IsAuthorized {
+		if err := x.CheckExecutable(routine); err != nil {
+			return err
+		}
+	}
 	p, err := getProgram(routine)
 	if err != nil {
 		return err
@@ -185,7 +192,7 @@ func (p *program) runCall(c *builtin.Context, run func(*activation)) (err error)
 	}()
 	defer pgerror.RecoverRaised(&err)
 	hasOwnSettings := routine.IsSecurityDefiner || len(routine.Settings) > 0
-	x.Call.Activation, x.Context.LiteralEnv = a, nil
+	x.Call.Activation, x.Call.Author, x.Context.LiteralEnv = a, 0, nil
 	x.Call.IsReadOnly = outer.IsReadOnly || !p.isVolatile
 	x.Call.NeedsView = outer.NeedsView || !x.Call.IsReadOnly
 	x.Call.IsAtomic = outer.IsAtomic || !routine.IsProcedure || hasOwnSettings

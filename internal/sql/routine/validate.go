@@ -53,6 +53,7 @@ func (p *program) validateStatements(environment *plan.Environment, bind plan.St
 		compile := func(environment *plan.Environment) {
 			s, inner := a.bindVariables(query), *environment
 			inner.Source, inner.Variables = query.Source, s.statement.Variables
+			inner.HasBoundCalls = s.statement.HasBoundCalls && bind == nil
 			final = pgerror.Must(plan.Compile(&inner, query.Node, slices.Clone(s.parameterTypes)))
 		}
 		if final = new(exec.Statement); bind != nil {

@@ -164,6 +164,18 @@ func (c *Catalog) HasPrivilegesOf(role, target OID) bool {
 	return c.IsSuperuser(role) || slices.Contains(c.ListMemberships(role, true), target)
 }
 
+// GetExpressionRole returns the role as which maintenance evaluates the expressions and triggers of t: its owner. A partition
+// also has those of its ancestors, so an ancestor's owner with fewer privileges takes precedence.
+func (c *Catalog) GetExpressionRole(t *Table) OID {
+	role := t.Owner
+	for _, ancestor := range c.ListAncestry(t) {
+		if c.HasPrivilegesOf(role, ancestor.Owner) && !c.IsSuperuser(ancestor.Owner) {
+			role = ancestor.Owner
+		}
+	}
+	return role
+}
+
 // GetPrivileges returns the privileges that role holds on descriptor, and those that it may grant.
 func (c *Catalog) GetPrivileges(role OID, descriptor Descriptor) (held, grantable Privileges) {
 	object := descriptor.GetObject()

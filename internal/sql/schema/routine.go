@@ -158,16 +158,6 @@ func (c *Catalog) ListRoutines(database OID) []*Routine {
 	return c.FilterRoutines(func(r *Routine) bool { return c.GetNamespace(r.Namespace).Database == database })
 }
 
-// CheckExecutable returns 42501 unless role may call all of routines.
-func (c *Catalog) CheckExecutable(role OID, routines []*Routine) error {
-	for _, routine := range routines {
-		if err := c.CheckPrivilege(role, routine, Execute); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // FormatTypes returns the names of the types oids, joined by separator.
 func (c *Catalog) FormatTypes(oids []OID, separator string) string {
 	names := make([]string, len(oids))

@@ -59,8 +59,8 @@ func (s *Schema) SetCatalog(catalog *schema.Catalog) {
 	s.txn.execution.Regions = catalog.GetRegions(s.txn.node.InitialRegions)
 }
 
-// loadCatalog reads the schema in the statement that has begun, which may be the first of its kv.Txn.
-func (s *Schema) loadCatalog(staleness time.Duration, isFirst bool) error {
+// loadCatalog reads the schema in the statement that has begun. hasNewSnapshot is set if that has chosen the snapshot.
+func (s *Schema) loadCatalog(staleness time.Duration, hasNewSnapshot bool) error {
 	c := s.txn.execution
 	catalog, err := s.txn.node.Catalogs.GetCatalog(c.Ctx, c.Txn)
 	if err != nil {
@@ -73,7 +73,7 @@ func (s *Schema) loadCatalog(staleness time.Duration, isFirst bool) error {
 		return err
 	}
 	// A bounded-stale statement may have restarted at a snapshot before a REVOKE.
-	if !isFirst {
+	if !hasNewSnapshot {
 		if catalog, err = s.applyAccessChanges(catalog, staleness); err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	initialOptions.Snapshot, initialOptions.Locks = t.chooseSnapshot(start, isFirst), start.Locks
 	t.ContinueStatement(initialOptions)
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
-	err := t.Schema.loadCatalog(start.Staleness, isFirst)
+	err := t.Schema.loadCatalog(start.Staleness, isFirst && t.importedSnapshot == 0)
 	t.isSnapshotOutdated = t.isSnapshotOutdated && err != nil
 	if err == nil && start.Staleness > 0 {
 		return t.checkSharedSnapshot(start.Staleness)

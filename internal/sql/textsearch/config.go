@@ -49,8 +49,8 @@ type Converter struct {
 
 // visitLexemes numbers the words of text, with its stop words, after lastOffset. It returns the last number.
 func (c Converter) visitLexemes(text string, lastOffset int, visit func(lexeme string, offset int)) int {
-	Tokenize(text, func(kind TokenKind, token string) {
-		if c.Poll(); len(token) > maxLexemeBytes {
+	Tokenize(text, c.Poll, func(kind TokenKind, token string) {
+		if len(token) > maxLexemeBytes {
 			return
 		}
 		lexeme, isRecognized := c.Mappings.findLexeme(kind, token)

@@ -43,7 +43,7 @@ func FuzzDocument(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input string) {
 		input = strings.ToValidUTF8(strings.ReplaceAll(input, "\x00", ""), "")
 		var joined strings.Builder
-		Tokenize(input, func(kind TokenKind, token string) {
+		Tokenize(input, func() {}, func(kind TokenKind, token string) {
 			if kind != url && kind != compound && kind != asciiCompound && kind != numberedCompound {
 				joined.WriteString(token)
 			}
@@ -54,7 +54,7 @@ func FuzzDocument(f *testing.F) {
 		// A longer document can exceed the positions of a lexeme.
 		if converter := (Converter{EnglishMappings, func() {}}); len(input) < 2*maxPositionsCount-2 {
 			converter.BuildWebQuery(input)
-			if phrase := converter.BuildPhraseQuery(input); phrase != nil && !phrase.Matches(converter.BuildVector(input)) {
+			if phrase := converter.BuildPhraseQuery(input); phrase != nil && !phrase.Matches(converter.BuildVector(input), converter.Poll) {
 				t.Errorf("%q does not match its own phrase %s", input, phrase)
 			}
 		}

@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// Matches implements the operator @@.
-func (q *Query) Matches(v Vector) bool { return q != nil && q.evaluate(v) }
+// Matches implements the operator @@. poll is called regularly, and may raise an error.
+func (q *Query) Matches(v Vector, poll func()) bool { return q != nil && q.evaluate(v, poll) }
 
 // document is a vector, or the part of one that a cover spans.
 type document interface {
@@ -33,19 +33,20 @@ func (v Vector) findTerm(term *Query, positions []Position) (_ []Position, lacks
 	return slices.DeleteFunc(positions, term.rejectsWeight), lacksPositions
 }
 
-func (q *Query) evaluate(d document) bool {
+func (q *Query) evaluate(d document, poll func()) bool {
 	switch q.Operator {
 	case Term:
+		poll()
 		positions, lacksPositions := d.findTerm(q, nil)
 		return len(positions) > 0 || lacksPositions
 	case Not:
-		return !q.Right.evaluate(d)
+		return !q.Right.evaluate(d, poll)
 	case And:
-		return q.Left.evaluate(d) && q.Right.evaluate(d)
+		return q.Left.evaluate(d, poll) && q.Right.evaluate(d, poll)
 	case Or:
-		return q.Left.evaluate(d) || q.Right.evaluate(d)
+		return q.Left.evaluate(d, poll) || q.Right.evaluate(d, poll)
 	}
-	found := q.locate(d)
+	found := q.locate(d, poll)
 	return !found.isUnknown && !found.isEmpty()
 }
 
@@ -62,9 +63,10 @@ type occurrences struct {
 
 func (o occurrences) isEmpty() bool { return len(o.ends) == 0 && !o.isComplement && !o.isUnknown }
 
-func (q *Query) locate(d document) (result occurrences) {
+func (q *Query) locate(d document, poll func()) (result occurrences) {
 	switch q.Operator {
 	case Term:
+		poll()
 		positions, lacksPositions := d.findTerm(q, nil)
 		for _, position := range normalizePositions(positions) {
 			result.ends = append(result.ends, position.GetOffset())
@@ -72,11 +74,11 @@ func (q *Query) locate(d document) (result occurrences) {
 		result.isUnknown = lacksPositions
 		return result
 	case Not:
-		result = q.Right.locate(d)
+		result = q.Right.locate(d, poll)
 		result.isComplement = !result.isComplement
 		return result
 	}
-	left, right := q.Left.locate(d), q.Right.locate(d)
+	left, right := q.Left.locate(d, poll), q.Right.locate(d, poll)
 	if left.isEmpty() && right.isEmpty() || q.Operator != Or && (left.isEmpty() || right.isEmpty()) {
 		return occurrences{}
 	} else if left.isUnknown || right.isUnknown {

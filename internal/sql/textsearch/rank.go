@@ -148,9 +148,9 @@ func (r *Ranker) listHits(v Vector, q *Query) (hits hitList) {
 // findCover returns the bounds of the shortest run of hits that matches q and ends as early as possible.
 func (r *Ranker) findCover(hits hitList, q *Query) (start, end int) {
 	for end = 1; end <= len(hits); end++ {
-		if r.Poll(); q.evaluate(hits[:end]) {
-			for start = end - 1; !q.evaluate(hits[start:end]); start-- {
-				r.Poll()
+		if q.evaluate(hits[:end], r.Poll) {
+			for start = end - 1; !q.evaluate(hits[start:end], r.Poll); {
+				start--
 			}
 			return start, end
 		}

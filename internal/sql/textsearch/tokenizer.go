@@ -49,7 +49,7 @@ func (k TokenKind) hasOnlyLetters() bool {
 }
 
 var (
-	tagPattern = regexp.MustCompile(`^<(?:!--(?s:.*?)-->|(?:/[A-Za-z]|[A-Za-z:_])[\pL\pN:_.-]*(?:/|\s` + attributesPattern +
+	tagPattern = regexp.MustCompile(`^<(?:(?:/[A-Za-z]|[A-Za-z:_])[\pL\pN:_.-]*(?:/|\s` + attributesPattern +
 		`)?>|(?:\?x|![Dd])` + attributesPattern + `>)`)
 	// rawTextPattern matches the tags whose content is not text.
 	rawTextPattern = regexp.MustCompile(`^(?i)</?(?:script|style)[\s>]`)
@@ -79,15 +79,20 @@ func IsAlphanumeric(character rune) bool {
 type tokenizer struct {
 	text string
 	emit func(TokenKind, string)
+	poll func()
 	// No host or email address starts below hostSearchEnd. That keeps the work for a_b_c_d linear.
 	hostSearchEnd int
 	isInRawText   bool
+	// lacksCommentEnd is set once the rest of text is known to have no "-->".
+	lacksCommentEnd bool
 }
 
 // Tokenize divides text as PostgreSQL's default parser does. A URL or a hyphenated word precedes its parts.
-func Tokenize(text string, emit func(kind TokenKind, token string)) {
-	t := tokenizer{text: text, emit: emit}
+// poll is called regularly, and may raise an error.
+func Tokenize(text string, poll func(), emit func(kind TokenKind, token string)) {
+	t := tokenizer{text: text, emit: emit, poll: poll}
 	for start := 0; start < len(text); {
+		poll()
 		kind, end := t.scanToken(start)
 		emit(kind, text[start:end])
 		switch kind {
@@ -159,7 +164,31 @@ func (t *tokenizer) scanTag(start int) (TokenKind, int) {
 	if rawTextPattern.MatchString(t.text[start:]) {
 		t.isInRawText = t.text[start+1] != '/'
 	}
-	return tag, start + len(tagPattern.FindString(t.text[start:]))
+	if body, isComment := strings.CutPrefix(t.text[start:], "<!--"); isComment && !t.lacksCommentEnd {
+		_, rest, hasEnd := strings.Cut(body, "-->")
+		if t.lacksCommentEnd = !hasEnd; hasEnd {
+			return tag, len(t.text) - len(rest)
+		}
+	}
+	// Only a reader can be interrupted, and each "<" can start a search to the end of the text.
+	const maxUninterruptedBytes = 512
+	prefix := t.text[start:min(start+maxUninterruptedBytes, len(t.text))]
+	if length := len(tagPattern.FindString(prefix)); length > 0 || start+len(prefix) == len(t.text) {
+		return tag, start + length
+	} else if bounds := tagPattern.FindReaderIndex(pollingReader{strings.NewReader(t.text[start:]), t.poll}); bounds != nil {
+		return tag, start + bounds[1]
+	}
+	return tag, start
+}
+
+type pollingReader struct {
+	source *strings.Reader
+	poll   func()
+}
+
+func (r pollingReader) ReadRune() (character rune, size int, err error) {
+	r.poll()
+	return r.source.ReadRune()
 }
 
 // scanAlphanumeric tries the kinds of token that start with a letter or a digit, in their order of priority.
