@@ -36,6 +36,8 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 			ids[column.ID] = b.copyColumn(&column, like.Options).ID
 		}
 	}
+	defer func(previous bool) { b.Environment.HasBoundCalls = previous }(b.Environment.HasBoundCalls)
+	b.Environment.HasBoundCalls = true
 	for _, check := range source.Checks {
 		if like.Options&likeConstraints != 0 && !check.IsPartitionBound {
 			b.requireUnusedConstraintName(check.Name)
