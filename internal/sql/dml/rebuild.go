@@ -1,8 +1,8 @@
 package dml
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"

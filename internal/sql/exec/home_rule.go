@@ -16,7 +16,7 @@ type HomeRule struct {
 	// Ordinals are those columns. With Parent they are in the order of its key.
 	Ordinals []int
 	// Region is the expression of a generated region column, over the slots of the read.
-	Region Expr
+	Region        Expr
 	CallsRoutines bool
 	// Parent is the index that the foreign key of region_from references.
 	Parent *table.Index

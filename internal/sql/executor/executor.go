@@ -83,7 +83,7 @@ type Executor struct {
 	stepCount, noticeCount uint
 	// alteredRelations is the argument of ForbidWrites.
 	alteredRelations []schema.OID
-	latestGrant executeGrant
+	latestGrant      executeGrant
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.

@@ -107,20 +107,11 @@ func (d deletion) prepareDeletion(x *executor.Executor, keys [][]byte) *exec.Sta
 	x.Txn.Schema.RecordUseOfAll()
 	compiled := pgerror.Must(dml.CompileKeyDeletion(*x.NewEnvironment(""), d.relation, keys,
 		func(row []types.Value) bool { return d.isExpired(row[d.expiry.Ordinal]) }))
-	if compiled.HasTriggers || len(compiled.Routines) > 0 {
-		requireRelatedOwners(catalog, d.relation, x.Settings.GetUser())
+	// The owner of each ancestor can define code that the deletion runs.
+	if other := catalog.FindUnrelatedOwner(d.relation, x.Settings.GetUser()); other != nil && (compiled.HasTriggers || len(compiled.Routines) > 0) {
+		pgerror.Raise(pgerror.New(pgerrcode.InsufficientPrivilege,
+			`row expiry cannot run the functions of partition "%s", because "%s" has an unrelated owner`, d.relation.Name, other.Name))
 	}
 	pgerror.Raise(x.Txn.UseTables(sqltxn.ListPlanLocks(catalog, compiled)))
 	return compiled
-}
-
-// requireRelatedOwners fails if user has a privilege that the owner of partition, or of an ancestor, lacks. Each of those
-// can define code that the deletion runs.
-func requireRelatedOwners(catalog *schema.Catalog, partition *schema.Table, user schema.OID) {
-	for _, relation := range catalog.ListAncestry(partition) {
-		if !catalog.HasPrivilegesOf(relation.Owner, user) {
-			pgerror.Raise(pgerror.New(pgerrcode.InsufficientPrivilege,
-				`row expiry cannot run the functions of partition "%s", because "%s" has an unrelated owner`, partition.Name, relation.Name))
-		}
-	}
 }

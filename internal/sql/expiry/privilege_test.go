@@ -29,7 +29,7 @@ func TestInheritedTriggerOfExpiryRunsAsTheParentsOwner(t *testing.T) {
 func TestExpiryRunsNoTriggerOfAnUnrelatedOwner(t *testing.T) {
 	runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		servertest.Execute(t, connection, createTenantParent+"ALTER TABLE visits_1 OWNER TO other;"+setParentTTL)
-		waitUntilTrue(t, connection, "SELECT bool_or(last_error LIKE '%unrelated owner%' OR last_error LIKE '%42501%') FROM regionsql.jobs")
+		waitUntilTrue(t, connection, "SELECT count(*) > 0 FROM regionsql.jobs j WHERE j::text LIKE '%,42501,%'")
 		waitUntilTrue(t, connection, "SELECT count(*) = 0 FROM callers")
 	})
 }

@@ -168,12 +168,20 @@ func (c *Catalog) HasPrivilegesOf(role, target OID) bool {
 // also has those of its ancestors, so an ancestor's owner with fewer privileges takes precedence.
 func (c *Catalog) GetExpressionRole(t *Table) OID {
 	role := t.Owner
-	for _, ancestor := range c.ListAncestry(t) {
+	for ancestor := c.getParentTable(t); ancestor != nil; ancestor = c.getParentTable(ancestor) {
 		if c.HasPrivilegesOf(role, ancestor.Owner) && !c.IsSuperuser(ancestor.Owner) {
 			role = ancestor.Owner
 		}
 	}
 	return role
+}
+
+// FindUnrelatedOwner returns t or an ancestor whose owner lacks the privileges of role, or else nil.
+func (c *Catalog) FindUnrelatedOwner(t *Table, role OID) *Table {
+	for t != nil && c.HasPrivilegesOf(t.Owner, role) {
+		t = c.getParentTable(t)
+	}
+	return t
 }
 
 // GetPrivileges returns the privileges that role holds on descriptor, and those that it may grant.
