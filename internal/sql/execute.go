@@ -67,6 +67,7 @@ func newCompletion(command string) completion {
 // runStep runs one step for the client, with its retries and statistics.
 func (s *Session) runStep(next *step) error {
 	text, request := s.activity.query, sqltxn.Request{IsExtended: !next.describesRows, IsIrreversible: next.isResumed, History: next.getHistory()}
+	request.IsLocal = next.portal != nil && next.portal.hasTransactionTime
 	if next.prepared != nil {
 		text = next.prepared.getReportedText()
 	}

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/types"
@@ -14,14 +15,15 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	if p.plan, err = s.executor.FindPlan(p.getQuery(), p.declaredTypes); p.literals == nil {
 		return parameters, err
 	}
-	if err == nil && len(p.plan.IndexParameters)+len(p.plan.InexactParameters) > 0 {
-		if err := s.keepLiterals(p, slices.Concat(p.plan.IndexParameters, p.plan.InexactParameters)); err != nil {
-			return nil, err
+	if err == nil {
+		if kept := p.listKeptLiterals(); len(kept) > 0 {
+			if err := s.keepLiterals(p, kept); err != nil {
+				return nil, err
+			}
+			return s.updatePlan(p, nil)
+		} else if s.convertLiterals(p) {
+			return s.literalValues, nil
 		}
-		return s.updatePlan(p, nil)
-	}
-	if err == nil && s.convertLiterals(p) {
-		return s.literalValues, nil
 	}
 	// The statement as the client wrote it yields the exact error.
 	original, err := s.engine.findStatement(p.text)
@@ -30,6 +32,26 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	}
 	p.statement, p.plan, p.literals, p.declaredTypes = original, nil, nil, nil
 	return s.updatePlan(p, nil)
+}
+
+var relativeTimeWords = []string{"now", "today", "yesterday", "tomorrow"}
+
+// listKeptLiterals returns the parameters of p.plan that cannot replace their literals. A forwarded statement has the
+// transaction time of its home, which must therefore read 'now' itself.
+func (p *prepared) listKeptLiterals() []int {
+	kept := slices.Concat(p.plan.IndexParameters, p.plan.InexactParameters)
+	for i, literal := range p.literals {
+		if isTransactionTime(p.plan.ParameterTypes[i], literal.Text) {
+			kept = append(kept, i)
+		}
+	}
+	return kept
+}
+
+// isTransactionTime reports whether text, as a value of t, depends on the start of the transaction.
+func isTransactionTime(t types.Type, text string) bool {
+	return len(text) <= len("yesterday") && t.Base().Category() == types.DateTimeCategory &&
+		slices.ContainsFunc(relativeTimeWords, func(word string) bool { return strings.EqualFold(text, word) })
 }
 
 // keepLiterals points p to the statement that has literals again in place of some parameters.

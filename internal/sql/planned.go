@@ -12,8 +12,8 @@ import (
 
 // beginStatement starts a utility statement that uses data, and reads the schema.
 func (s *Session) beginStatement(start sqltxn.StatementStart) error {
-	if start.MayWrite && s.execution.Depth == 0 && s.mustStartPortalsBeforeWrite() {
-		if err := s.startBoundPortals(); err != nil {
+	if start.MayWrite && s.execution.Depth == 0 && s.mustStartPortalsBeforeWrite(true) {
+		if err := s.startBoundPortals(true); err != nil {
 			return err
 		}
 	}
@@ -35,8 +35,9 @@ func (s *Session) openPlan(p *prepared, parameters []types.Value) ([]types.Value
 		p.literalEnv.TransactionTime = s.execution.TransactionTime
 	}
 	query := p.getQuery()
-	if query.PredictEffects().Has(executor.MayWrite) && s.mustStartPortalsBeforeWrite() {
-		if err := s.startBoundPortals(); err != nil {
+	changesRows := p.plan != nil && !p.isLockingQuery()
+	if query.PredictEffects().Has(executor.MayWrite) && s.mustStartPortalsBeforeWrite(changesRows) {
+		if err := s.startBoundPortals(changesRows); err != nil {
 			return nil, err
 		}
 	}
@@ -47,7 +48,7 @@ func (s *Session) openPlan(p *prepared, parameters []types.Value) ([]types.Value
 	if err != nil {
 		return nil, err
 	}
-	if p.plan = plan; plan.Effects.Has(executor.MayWrite) && s.mustStartPortalsBeforeWrite() {
+	if p.plan = plan; plan.Effects.Has(executor.MayWrite) && s.mustStartPortalsBeforeWrite(!p.isLockingQuery()) {
 		return s.openPlan(p, parameters) // The prediction was wrong.
 	}
 	return values, p.checkResultType()

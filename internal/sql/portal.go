@@ -36,6 +36,8 @@ type portal struct {
 	savepointCount int
 	// isHoldable marks WITH HOLD, and isHeld that the transaction which declared it has committed.
 	isHoldable, isHeld bool
+	// hasTransactionTime is set if a parameter was 'now'. In another region, now() would differ from it.
+	hasTransactionTime bool
 }
 
 // Bind handles a Bind message.
@@ -65,6 +67,7 @@ func (s *Session) Bind(binding *Binding) error {
 			return err
 		}
 		target.parameters = append(target.parameters, value)
+		target.hasTransactionTime = target.hasTransactionTime || isTransactionTime(t, viewString(data))
 	}
 	if !slices.Equal(p.formats, binding.ResultFormats) {
 		p.formats = slices.Clone(binding.ResultFormats)
@@ -210,20 +213,21 @@ func (s *Session) holdCursors() error {
 	return nil
 }
 
-// needsSnapshot reports whether p is a query of tables that has been bound but not started.
-func (p *portal) needsSnapshot() bool {
+// needsSnapshot reports whether p is a query of tables that has been bound but not started. One that locks rows
+// counts only if includesLocking is set, because its start takes the locks.
+func (p *portal) needsSnapshot(includesLocking bool) bool {
 	if p.hasRun || p.prepared == nil || p.prepared.plan == nil {
 		return false
 	}
 	plan := p.prepared.plan
-	return !plan.Writes && plan.Command != "CALL" && plan.ReadsTables()
+	return (!plan.Writes || includesLocking && p.prepared.isLockingQuery()) && plan.Command != "CALL" && plan.ReadsTables()
 }
 
 // StartBoundPortals gives each query that has been bound but not executed its snapshot, which in
 // PostgreSQL is that of the Bind. Execute usually follows at once, so this is put off until the
 // difference could be observed: before a write, and before the client learns that the Bind has completed.
 func (s *Session) StartBoundPortals() error {
-	if !s.portals.hasUnstartedQuery() || s.txn.GetPhase() == sqltxn.Failed {
+	if !s.portals.hasUnstartedQuery(false) || s.txn.GetPhase() == sqltxn.Failed {
 		return nil
 	}
 	if err := s.markActive(s.activity.query); err != nil {
@@ -233,18 +237,19 @@ func (s *Session) StartBoundPortals() error {
 	if s.txn.GetPhase() == sqltxn.Idle {
 		s.startTransaction()
 	}
-	return s.startBoundPortals()
+	return s.startBoundPortals(false)
 }
 
-// mustStartPortalsBeforeWrite is false for a single statement, whose commit drops them.
-func (s *Session) mustStartPortalsBeforeWrite() bool {
-	return !s.txn.Request.IsSingleStatement && s.portals.hasUnstartedQuery()
+// mustStartPortalsBeforeWrite is false for a single statement, whose commit drops them. changesRows is false if
+// the statement may only lock rows.
+func (s *Session) mustStartPortalsBeforeWrite(changesRows bool) bool {
+	return !s.txn.Request.IsSingleStatement && s.portals.hasUnstartedQuery(changesRows)
 }
 
-func (s *Session) startBoundPortals() (err error) {
+func (s *Session) startBoundPortals(includesLocking bool) (err error) {
 	s.replay.reset(true) // A replay would not compute their rows again.
 	for _, p := range s.portals.list() {
-		if !p.needsSnapshot() {
+		if !p.needsSnapshot(includesLocking) {
 			continue
 		}
 		p.hasRun = true

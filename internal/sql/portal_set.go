@@ -80,9 +80,9 @@ func (set *portalSet) hasStaleRows() bool {
 	})
 }
 
-func (set *portalSet) hasUnstartedQuery() bool {
+func (set *portalSet) hasUnstartedQuery(includesLocking bool) bool {
 	if len(set.named) == 0 {
-		return set.unnamed.needsSnapshot()
+		return set.unnamed.needsSnapshot(includesLocking)
 	}
-	return slices.ContainsFunc(set.list(), (*portal).needsSnapshot)
+	return slices.ContainsFunc(set.list(), func(p *portal) bool { return p.needsSnapshot(includesLocking) })
 }

@@ -78,8 +78,8 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 			node.Name, len(p.parameterTypes), len(node.Params))
 	}
 	if len(node.Params) > 0 {
-		if s.mustStartPortalsBeforeWrite() { // An argument may write.
-			if err := s.startBoundPortals(); err != nil {
+		if s.mustStartPortalsBeforeWrite(true) { // An argument may write.
+			if err := s.startBoundPortals(true); err != nil {
 				return completion{}, err
 			}
 		}

@@ -34,6 +34,7 @@ func (c connection) WriteRoutineNotice(severity string, notice *pgerror.Error) e
 	if flushed, written := s.client.GetOffsets(); written-flushed < FlushThresholdBytes {
 		return nil
 	}
+	s.txn.DisableForwarding() // That would have to retract the notices.
 	if s.txn.HasSnapshot() {
 		if err := s.execution.Txn.RequireSnapshot(s.execution.Ctx, kv.FixedSnapshot); err != nil {
 			return err

@@ -44,6 +44,7 @@ func getSession(c *builtin.Context) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	x.Txn.DisableForwarding() // No other node could repeat the use, and a function of slots cannot be undone.
 	return owner.(connection).Session, nil
 }
 

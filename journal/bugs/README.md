@@ -481,3 +481,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A portal returned a row that was committed after its first fetch](portal-sees-later-commit.md) | It waits for the slowest clock, as a cursor does |
 | [An interrupted recovery on an excluded node made it a member again](excluded-node-rejoins-by-later-fence.md) | A later fence is no membership for a replica with lost entries |
 | [A recovery test could not reach its initial state](read-replica-test-misses-its-state.md) | Two replicas may take all checkpoints a tick apart, so the setup starts another cluster |
+| [A bound `FOR UPDATE` query saw a later insert](locking-portal-sees-later-insert.md) | A write starts it first |
+| [`'now'` differed from `now()` in a forwarded write](forwarded-write-has-two-times.md) | The gateway and the home each used their own time |

@@ -8,3 +8,6 @@
 As in PostgreSQL, a slot stays advanced if the statement fails for another reason.
 
 **Test.** `TestChangesOfASlotCanBeInsertedInAnotherRegion`.
+
+**Within a stable function** the plan does not show that effect, and the changes were still lost. So a function that obtains the client's session, or whose notices reach the client,
+also keeps its statement at the gateway when it runs (`TestStableFunctionWithALastingEffectStaysAtItsGateway`).

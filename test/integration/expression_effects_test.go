@@ -142,28 +142,71 @@ func TestCursorWithAFunctionSeesEveryAcknowledgedCommit(t *testing.T) {
 	})
 }
 
+// runAroundWrite binds query, runs write, and then returns the first column of each row of query.
+func runAroundWrite(t *testing.T, connection *pgx.Conn, query, write string) (values []string) {
+	frontend := connection.PgConn().Frontend()
+	frontend.Send(&pgproto3.Parse{Query: query})
+	frontend.Send(&pgproto3.Bind{DestinationPortal: "read"})
+	frontend.Send(&pgproto3.Parse{Query: write})
+	frontend.Send(&pgproto3.Bind{})
+	frontend.Send(&pgproto3.Execute{})
+	frontend.Send(&pgproto3.Execute{Portal: "read"})
+	frontend.Send(&pgproto3.Sync{})
+	for err := frontend.Flush(); err == nil; {
+		var message pgproto3.BackendMessage
+		message, err = frontend.Receive()
+		switch message := message.(type) {
+		case *pgproto3.DataRow:
+			values = append(values, string(message.Values[0]))
+		case *pgproto3.ErrorResponse:
+			values = append(values, message.Message)
+		case *pgproto3.ReadyForQuery:
+			return values
+		}
+	}
+	t.Fatalf("the connection broke in %s", query)
+	return nil
+}
+
 func TestBoundPortalReadsThroughAFunctionAtItsBind(t *testing.T) {
 	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
-		frontend := connection.PgConn().Frontend()
-		frontend.Send(&pgproto3.Parse{Name: "read", Query: "SELECT get_available(1)"})
-		frontend.Send(&pgproto3.Bind{DestinationPortal: "read", PreparedStatement: "read"})
-		frontend.Send(&pgproto3.Parse{Query: "UPDATE stock SET available = 0"})
-		frontend.Send(&pgproto3.Bind{})
-		frontend.Send(&pgproto3.Execute{})
-		frontend.Send(&pgproto3.Execute{Portal: "read"})
-		frontend.Send(&pgproto3.Sync{})
-		available, err := "", frontend.Flush()
-		for isReady := false; !isReady && err == nil; {
-			var message pgproto3.BackendMessage
-			message, err = frontend.Receive()
-			if row, isRow := message.(*pgproto3.DataRow); isRow {
-				available = string(row.Values[0])
+		if values := runAroundWrite(t, connection, "SELECT get_available(1)", "UPDATE stock SET available = 0"); fmt.Sprint(values) != "[5]" {
+			t.Errorf("the portal returned %v, expected [5]", values)
+		}
+	})
+}
+
+func TestBoundLockingPortalSeesNoLaterInsert(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		for _, insert := range []string{"INSERT INTO stock VALUES (3)", "WITH added AS (INSERT INTO stock VALUES (3)) SELECT 1 WHERE false"} {
+			if values := runAroundWrite(t, connection, "SELECT sku FROM stock ORDER BY sku FOR UPDATE", insert); fmt.Sprint(values) != "[1 2]" {
+				t.Errorf("after %s the portal returned %v, expected [1 2]", insert, values)
 			}
-			_, isReady = message.(*pgproto3.ReadyForQuery)
+			expectResults(t, connection, "DELETE FROM stock WHERE sku = 3", "DELETE 1")
 		}
-		if available != "5" || err != nil {
-			t.Errorf("the portal returned %q and %v, expected 5", available, err)
+	})
+}
+
+func TestForwardedWriteHasOneTransactionTime(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		expectResults(t, connection, "UPDATE stock SET note = (now() = 'now')::int WHERE sku = 1 RETURNING note", "[[1]]")
+		const update = "UPDATE stock SET note = 2 WHERE sku = 1 AND now() = $1"
+		if result := connection.PgConn().ExecParams(t.Context(), update, [][]byte{[]byte("now")}, nil, nil, nil).Read(); result.CommandTag.RowsAffected() != 1 {
+			t.Errorf("%s with 'now' returned %q and %v, expected one row", update, result.CommandTag, result.Err)
 		}
+	})
+}
+
+func TestStableFunctionWithALastingEffectStaysAtItsGateway(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, `CREATE FUNCTION take_changes() RETURNS int LANGUAGE sql STABLE AS
+			  $$ SELECT count(*) FROM pg_logical_slot_get_changes('audit', NULL, NULL) WHERE data LIKE '%stock%' $$;
+			CREATE FUNCTION raise_notices() RETURNS int LANGUAGE plpgsql STABLE AS
+			  $$ BEGIN FOR i IN 1..300 LOOP RAISE NOTICE '%', repeat('x', 4000); END LOOP; RETURN 9; END $$`)
+		servertest.Execute(t, connection, "SELECT pg_create_logical_replication_slot('audit', 'test_decoding')")
+		servertest.Execute(t, connection, "INSERT INTO stock VALUES (3), (4)")
+		expectResults(t, connection, "INSERT INTO stock VALUES (5, take_changes()) RETURNING available", "[[2]]")
+		expectResults(t, connection, "INSERT INTO stock VALUES (6, raise_notices()) RETURNING available", "[[9]]")
 	})
 }
 
