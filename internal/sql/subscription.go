@@ -11,8 +11,11 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/subscription"
 	"regionsql/internal/sql/types"
 )
@@ -104,7 +107,7 @@ func listSubscribedTableRows(s *Session, described *schema.Subscription, status 
 // applySession implements subscription.Session.
 type applySession struct{ *backgroundSession }
 
-func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string) (subscription.Session, error) {
+func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string, mayHaveOrphans func(schema.OID) bool) (subscription.Session, error) {
 	login, err := e.StartLogin(ctx, parameters)
 	if err != nil {
 		return nil, err
@@ -114,21 +117,56 @@ func (e *Engine) openApplySession(ctx context.Context, parameters map[string]str
 	if err != nil {
 		return nil, err
 	}
-	s.execution.SkipsForeignKeys = true
+	s.execution.SkipsForeignKeys, s.execution.MayHaveOrphans = true, mayHaveOrphans
 	return &applySession{newBackgroundSession(ctx, s, output)}, nil
 }
 
-func (a *applySession) Run(statement string, parameters ...[]byte) (int64, error) {
-	return a.runRequest(func() error {
-		if len(parameters) == 0 {
-			return a.RunQuery(statement)
-		} else if err := a.Prepare("", statement, make([]uint32, len(parameters))); err != nil {
+func (a *applySession) Run(statement string) (int64, error) {
+	return a.runRequest(func() error { return a.RunQuery(statement) })
+}
+
+func (a *applySession) ApplyChanges(changes *dml.KeyedChanges) error {
+	return a.RunStatement("-- subscription "+changes.Command, func(x *executor.Executor) error {
+		catalog := x.Txn.Schema.Catalog
+		compiled, err := dml.CompileKeyedChanges(*x.NewEnvironment(""), changes)
+		if err == nil {
+			err = plan.CheckPrivileges(catalog, x.Settings.GetUser(), compiled)
+		}
+		if err != nil {
+			return x.Txn.RetryOnFreshSchema(err)
+		} else if err := x.Txn.UseTables(sqltxn.ListPlanLocks(catalog, compiled)); err != nil {
 			return err
-		} else if err := a.Bind(&Binding{Parameters: parameters}); err != nil {
+		} else if err := x.Txn.Schema.CheckUse(); err != nil {
 			return err
 		}
-		return a.Execute("", 0, true)
+		_, err = x.Run(executor.Frame{}, &executor.Plan{Statement: compiled}, nil, executor.SinkFunc(func([]types.Value) error { return nil }))
+		return err
 	})
+}
+
+func (a *applySession) FinishWrites() (orphanedKeys []schema.OID, err error) {
+	if len(a.execution.DeferredTriggers) > 0 {
+		_, err = a.Run("SET CONSTRAINTS ALL IMMEDIATE")
+	}
+	for start := 0; start < len(a.execution.DeferredKeys) && err == nil; {
+		end := len(a.execution.DeferredKeys)
+		err = a.RunStatement("-- subscription regions", func(x *executor.Executor) error {
+			found, err := dml.MoveChildrenToParents(x.NewEnvironment(""), &x.Context, x.Context.DeferredKeys[start:end], func(table *schema.Table) error {
+				return x.Txn.UseTables(sqltxn.ListInsertLocks(x.Txn.Schema.Catalog, table))
+			})
+			orphanedKeys = append(orphanedKeys, found...)
+			return err
+		})
+		start = end
+	}
+	return orphanedKeys, err
+}
+
+func (a *applySession) TruncateAlone(table string) error {
+	a.execution.TruncatesAlone = true
+	defer func() { a.execution.TruncatesAlone = false }()
+	_, err := a.Run("TRUNCATE " + table)
+	return err
 }
 
 func (a *applySession) Copy(statement string, input io.Reader) error {

@@ -483,3 +483,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery test could not reach its initial state](read-replica-test-misses-its-state.md) | Two replicas may take all checkpoints a tick apart, so the setup starts another cluster |
 | [A bound `FOR UPDATE` query saw a later insert](locking-portal-sees-later-insert.md) | A write starts it first |
 | [`'now'` differed from `now()` in a forwarded write](forwarded-write-has-two-times.md) | The gateway and the home each used their own time |
+| [A subscription changed other rows than the publisher](subscription-applies-sql-text.md) | Each change locks and writes one row, by its key |
+| [A subscription stored children in the wrong region](subscription-misplaces-children.md) | Children move to their parents before the commit |
+| [A second SKIP brought back the first transaction](skipped-transaction-returns.md) | The position after a skipped transaction is stored |
+| [A table above 6 GB could not move in](initial-copy-exceeds-transaction.md) | The initial copy commits in parts |

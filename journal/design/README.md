@@ -148,3 +148,4 @@
 | [Which panics stop a node](panic-boundaries.md) | Only those in replicated state; others fail their statement or task, and every test |
 | [Budgets for memory that outlasts a call](memory-budgets.md) | A consumer may use 80% of what the others leave |
 | [Operation records](operation-records.md) | Writers record what a decoder cannot infer, in keys that no flush stores; their cost |
+| [How a subscription applies changes](subscription-apply.md) | By key, with moves of children before the commit, and a copy in parts |

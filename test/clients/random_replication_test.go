@@ -27,6 +27,10 @@ func TestRandomTransactionsReachPostgresSubscriber(t *testing.T) {
 	compareReplication(t, "random_out", clusterURL, postgresURL)
 }
 
+func TestRandomTransactionsReachSubscription(t *testing.T) {
+	compareReplication(t, "random_in", postgresURL, clusterURL)
+}
+
 // compareReplication runs the same random transactions on the publisher at publisherURL and on PostgreSQL. The subscriber
 // at subscriberURL must stay equal to a PostgreSQL subscriber of the latter. name starts the names of the databases.
 func compareReplication(t *testing.T, name, publisherURL, subscriberURL string) {

@@ -16,6 +16,6 @@ var feedMutations = []mutation{
 		"err == nil && !reflect.DeepEqual(stored, w.progress)", "err == nil && stored.position == 1"},
 	{"sql/subscription", "TestEachChangeIsAppliedOnceWhileNodesFail", "sql/subscription/worker.go",
 		"start := w.progress.position", "start := pglogrepl.LSN(0)"},
-	{"sql/subscription", "TestRefreshCopiesFromTheStreamsPosition", "sql/subscription/worker.go", "err == nil && hasCopiedTables", "!hasCopiedTables && false"},
-	{"sql/subscription", "TestFailedChangeStopsTheSubscription", "sql/subscription/apply.go", "count == int64(len(group)) ||", "count <= int64(len(group)) ||"},
+	{"sql/subscription", "TestRefreshCopiesFromTheStreamsPosition", "sql/subscription/copy.go", "err == nil && hasCopiedTables", "!hasCopiedTables && false"},
+	{"sql/subscription", "TestFailedChangeStopsTheSubscription", "sql/subscription/worker.go", "next.changes[:max(count, 0)]", "next.changes[:min(count, 0)]"},
 }

@@ -250,7 +250,8 @@ func (s *statement) listTruncatedTables(truncate *pg_query.TruncateStmt) (target
 		}
 		for _, reference := range s.editor.ListReferences(targets[i].OID) {
 			child := reference.Child
-			if slices.ContainsFunc(targets, func(t *schema.Table) bool { return t == child || slices.Contains(s.editor.ListDescendants(t), child) }) {
+			containsChild := func(t *schema.Table) bool { return t == child || slices.Contains(s.editor.ListDescendants(t), child) }
+			if s.Context.TruncatesAlone || slices.ContainsFunc(targets, containsChild) {
 				continue
 			}
 			if !isCascade(truncate.Behavior) {

@@ -75,6 +75,8 @@ type batch struct {
 	// recordsOperations is the result of needsOperationRecords. recordedKey is the buffer of completeRecord.
 	recordsOperations bool
 	recordedKey       []byte
+	// regionReferences is empty unless the session skips foreign keys.
+	regionReferences []regionReference
 }
 
 // uniqueEntry is what the batch knows or assumes about a key of a unique index.
@@ -107,6 +109,9 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.writtenRows.reset()
 		b.events, b.hasExplicitSerialKey = w.group.getQueue(s), false
 		b.recordsOperations = b.needsOperationRecords()
+		if b.regionReferences = nil; s.SkipsForeignKeys && w.layout.RegionOrdinal >= 0 {
+			b.regionReferences = listRegionReferences(s, w.table)
+		}
 		if w.rebuild != nil {
 			// A rewrite makes updates lock that are otherwise concurrent.
 			s.Txn.ExemptFromBudget()

@@ -22,7 +22,7 @@ const maxDeferredKeys = 1 << 20
 // deferChecks moves the checks of deferred foreign keys to s.DeferredKeys, and returns the others.
 func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck, err error) {
 	for _, check := range missing {
-		if !s.ConstraintModes.IsDeferred(&check.foreignKey.ForeignKey) {
+		if !check.foreignKey.isDeferred(s) {
 			immediate = append(immediate, check)
 		} else if err := deferCheck(s, check, nil); err != nil {
 			return nil, err
@@ -33,15 +33,18 @@ func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck,
 
 // deferCheck adds check, which has failed, to s.DeferredKeys. primaryKey is that of exec.DeferredKey.
 func deferCheck(s *exec.State, check parentCheck, primaryKey []byte) error {
-	if len(s.DeferredKeys) >= maxDeferredKeys {
+	key := exec.DeferredKey{
+		Child: check.foreignKey.child.table.OID, Constraint: check.foreignKey.OID, Values: check.values, IsRemoval: check.isRemoval,
+		HasGuessedRegion: check.hasGuessedRegion, PrimaryKey: primaryKey,
+	}
+	if s.SkipsForeignKeys {
+		deferRegionKey(s, key)
+		return nil
+	} else if len(s.DeferredKeys) >= maxDeferredKeys {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"a transaction may defer at most %d foreign key violations", maxDeferredKeys)
 	}
-	key := check.foreignKey
-	s.DeferredKeys = append(s.DeferredKeys, exec.DeferredKey{
-		Child: key.child.table.OID, Constraint: key.OID, Values: check.values, IsRemoval: check.isRemoval,
-		PrimaryKey: primaryKey,
-	})
+	s.DeferredKeys = append(s.DeferredKeys, key)
 	return nil
 }
 
@@ -75,6 +78,9 @@ func (r *checkedRows) add(child *writer, deferred exec.DeferredKey) {
 // VerifyDeferredKeys checks those of c.DeferredKeys that modes does not defer. It looks at the current
 // rows, so keys whose children are gone or whose constraint was dropped pass.
 func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes exec.ConstraintModes) error {
+	if c.SkipsForeignKeys { // MoveChildrenToParents takes its place.
+		return nil
+	}
 	scope, foreignKeys := plan.NewScope(environment), map[schema.OID]*foreignKey{}
 	for _, deferred := range c.DeferredKeys {
 		child := environment.Catalog.GetTable(deferred.Child)

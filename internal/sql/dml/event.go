@@ -64,6 +64,8 @@ type eventQueue struct {
 	// maxWindowEvents, unless zero, bounds the windows, after the children of a larger one took too much memory.
 	maxWindowEvents int
 	cycle           moveCycle
+	// movesChildren is set by MoveChildrenToParents. Before that, a session that skips foreign keys moves no child.
+	movesChildren bool
 	// hasRunStatements is set once a nested statement may have changed rows.
 	hasRunStatements bool
 	changeSets       []*changeSet
@@ -107,8 +109,11 @@ func (q *eventQueue) addKeyEvents(w *rowWriter, change *rowChange) error {
 	if change.changed == 0 {
 		return nil
 	}
+	if !q.movesChildren {
+		w.deferParentChange(change)
+	}
 	for _, r := range w.references {
-		if q.state.SkipsForeignKeys && r.event != parentMoved || !r.isCausedBy(w.batch, change) {
+		if q.state.SkipsForeignKeys && !(q.movesChildren && r.event == parentMoved) || !r.isCausedBy(w.batch, change) {
 			continue
 		}
 		q.activity[r.number].parentHomes |= 1 << change.oldHome
@@ -138,7 +143,7 @@ func (q *eventQueue) addChild(w *rowWriter, key *foreignKey, change *rowChange) 
 		return exemptMovedRow(w, key, change)
 	}
 	q.activity[key.number].childHomes |= 1 << change.newHome
-	isDeferred := s.ConstraintModes.IsDeferred(&key.ForeignKey)
+	isDeferred := key.isDeferred(s)
 	// Under NOT VALID, other rows may have the same values and no parent, so the check has to know its row.
 	needsIdentity := key.NotValid && (isDeferred || w.isActionTarget)
 	isQueued := needsIdentity || key.hasOrderedChecks && !isDeferred

@@ -84,6 +84,11 @@ func newForeignKey(environment *plan.Environment, child *writer, key schema.Fore
 // listDeclaredOrdinals returns childOrdinals without a shared region.
 func (k *foreignKey) listDeclaredOrdinals() []int { return k.childOrdinals[:len(k.Columns)] }
 
+// isDeferred reports whether a violation of k is left to the commit.
+func (k *foreignKey) isDeferred(s *exec.State) bool {
+	return s.SkipsForeignKeys || s.ConstraintModes.IsDeferred(&k.ForeignKey)
+}
+
 // hasParentAnywhere reports whether the values of a child leave its parent's home open.
 func (k *foreignKey) hasParentAnywhere() bool { return k.parentIndex.SpansHomes && !k.SharesRegion() }
 
@@ -198,7 +203,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
-	if !check.isSatisfiable() && !key.hasOrderedChecks && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
+	if !check.isSatisfiable() && !key.hasOrderedChecks && !key.isDeferred(s) {
 		return check.newError(s)
 	}
 	if !p.add(s, check, change.newHome) {

@@ -155,12 +155,16 @@ func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []pare
 				remaining = append(remaining, check)
 				continue
 			}
-			queue.rowNumber++
-			values := slices.Concat(check.values, key.replaceRegion(s, check.values, home))
-			if err := queue.addEvent(nil, move, values); err != nil {
+			if err := queue.addMove(move, check, home); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return remaining, nil
+}
+
+// addMove queues the move of the children of check to home.
+func (q *eventQueue) addMove(move *eventKind, check parentCheck, home clusterid.RegionID) error {
+	q.rowNumber++
+	return q.addEvent(nil, move, slices.Concat(check.values, check.foreignKey.replaceRegion(q.state, check.values, home)))
 }

@@ -27,28 +27,11 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	if err != nil {
 		return nil, err
 	}
-	n := newInsertion(w, pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE)
-	valueSlot, values := scope.AllocateSlots(len(ordinals)), make([]exec.Expr, len(ordinals))
-	for i, ordinal := range ordinals {
-		column := &target.Columns[ordinal]
-		values[i], err = scope.CoerceAssignment(exec.NewColumnRef(column.Type, valueSlot+i), column.Type, column.Name)
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := n.addRow(scope, ordinals, values); err != nil {
+	valueSlot := scope.AllocateSlots(len(ordinals))
+	n, err := compileSlotInsertion(scope, w, ordinals, valueSlot)
+	if err != nil {
 		return nil, err
 	}
-	if n.triggers, err = w.compileTriggers(scope, schema.Insert, nil); err != nil {
-		return nil, err
-	}
-	n.findFreshKeys()
-	if target.PartitionKey != nil {
-		if err := n.compileRouting(scope, target.Name, nil); err != nil {
-			return nil, err
-		}
-	}
-	w.group.addInsertion(scope, n)
 	if err := w.group.addInsertedParents(scope); err != nil {
 		return nil, err
 	}
@@ -56,6 +39,34 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	run := &insertRun{}
 	run.attach(w.getBatch(scope.NewState(c)))
 	return &Loader{insertion: n, run: run, valueSlot: valueSlot}, nil
+}
+
+// compileSlotValues returns the values to assign to the columns at ordinals. They are in the slots from valueSlot on.
+func compileSlotValues(scope *plan.Scope, target *schema.Table, ordinals []int, valueSlot int) (values []exec.Expr, err error) {
+	values = make([]exec.Expr, len(ordinals))
+	for i := 0; i < len(ordinals) && err == nil; i++ {
+		column := &target.Columns[ordinals[i]]
+		values[i], err = scope.CoerceAssignment(exec.NewColumnRef(column.Type, valueSlot+i), column.Type, column.Name)
+	}
+	return values, err
+}
+
+// compileSlotInsertion returns an insertion of the row of compileSlotValues.
+func compileSlotInsertion(scope *plan.Scope, w *writer, ordinals []int, valueSlot int) (*insertion, error) {
+	n := newInsertion(w, pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE)
+	values, err := compileSlotValues(scope, w.table, ordinals, valueSlot)
+	if err != nil {
+		return nil, err
+	} else if err := n.addRow(scope, ordinals, values); err != nil {
+		return nil, err
+	} else if n.triggers, err = w.compileTriggers(scope, schema.Insert, nil); err != nil {
+		return nil, err
+	}
+	if n.findFreshKeys(); w.table.PartitionKey != nil {
+		err = n.compileRouting(scope, w.table.Name, nil)
+	}
+	w.group.addInsertion(scope, n)
+	return n, err
 }
 
 // Start precedes the first row.

@@ -11,6 +11,8 @@ type DeferredKey struct {
 	Values            []types.Value
 	// IsRemoval means that the statement removed the parent's key, rather than added the child's.
 	IsRemoval bool
+	// HasGuessedRegion means that the child has taken a default region for lack of its parent.
+	HasGuessedRegion bool
 	// PrimaryKey, unless nil, is the key of the only child that the check concerns if the foreign key is NOT VALID.
 	// Without Values, it cancels the earlier checks of that key, at which an exempt row has since been stored.
 	PrimaryKey []byte

@@ -72,6 +72,10 @@ type Context struct {
 	IsReplica bool
 	// SkipsForeignKeys is set in the session of a subscription. A row still takes its region from its parent.
 	SkipsForeignKeys bool
+	// TruncatesAlone lets TRUNCATE ignore the tables that reference its targets.
+	TruncatesAlone bool
+	// MayHaveOrphans accompanies SkipsForeignKeys. It takes the OID of a foreign key of region_from.
+	MayHaveOrphans func(foreignKey uint32) bool
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
 }

@@ -10,16 +10,14 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
-// A statement costs up to a round trip to another region, so changes share statements:
-//
-//	UPDATE t SET n = v.n1::int4 FROM unnest($1::text[], $2::text[]) v (o0, n1) WHERE t.id = v.o0::int4
-//
+// A statement costs up to a round trip to another region, so changes of one table and kind share one dml.KeyedChanges.
 // The changes of one key stay in order, and its consecutive updates become one. The order of different keys can matter to a unique
 // index. So after an error, each half of the changes runs by itself, down to the single change that cannot be applied.
+// The order of tables does not matter to the regions of children, which the commit corrects.
 
 const (
 	insertOperation   = pglogrepl.MessageTypeInsert
@@ -78,7 +76,7 @@ func (w *worker) resolveTarget(relation *pglogrepl.RelationMessage) (*target, er
 		}
 	}
 	t.depth = getDepth(w.catalog, table)
-	t.hasTriggers = slices.ContainsFunc(table.Triggers, func(trigger *schema.Trigger) bool { return trigger.IsActive(true) })
+	t.hasTriggers = hasActiveTrigger(w.catalog, table, false)
 	return t, nil
 }
 
@@ -156,7 +154,7 @@ func (w *worker) applyChanges(changes []change) error {
 		if err == nil && names != nil {
 			err = describeFailure(c, w.truncate(names, c.restartsSequences))
 		} else if err == nil {
-			err = describeFailure(c, w.applyOne(rowChange{c, t}))
+			err = describeFailure(c, w.applyGroup([]rowChange{{c, t}}))
 		}
 		if err != nil {
 			return err
@@ -178,7 +176,7 @@ func (w *worker) applyOrBisect(changes []rowChange) error {
 	case 0:
 		return nil
 	case 1:
-		return describeFailure(changes[0].change, w.applyOne(changes[0]))
+		return describeFailure(changes[0].change, w.applyGroup(changes))
 	}
 	err := w.runStatement("SAVEPOINT changes")
 	for _, group := range groupChanges(changes) {
@@ -196,28 +194,6 @@ func (w *worker) applyOrBisect(changes []rowChange) error {
 		return err
 	}
 	return w.applyOrBisect(changes[len(changes)/2:])
-}
-
-// applyOne also handles a table with equal rows, which no statement can tell apart.
-func (w *worker) applyOne(c rowChange) error {
-	if !c.allowsDuplicates || c.operation == insertOperation {
-		return w.applyGroup([]rowChange{c})
-	}
-	count, err := w.runGroup(lookupFormat, []rowChange{c})
-	if err != nil {
-		return err
-	} else if count <= 1 {
-		return w.applyGroup([]rowChange{c})
-	} else if _, err := w.runGroup(statementFormats[deleteOperation], []rowChange{c}); err != nil {
-		return err
-	}
-	inserts := slices.Repeat([]rowChange{{change{operation: insertOperation, newRow: c.oldRow}, c.target}}, int(count))
-	if c.operation == updateOperation {
-		inserts[0].newRow = mergeRows(c.oldRow, c.newRow)
-	} else {
-		inserts = inserts[1:]
-	}
-	return w.applyGroup(inserts)
 }
 
 // mergeRows returns update with the values of previous in the columns that it omits.
@@ -256,9 +232,7 @@ func (c rowChange) getNewKey() rowKey {
 // listAssignedIndexes returns the columns that c writes.
 func (c rowChange) listAssignedIndexes() (indexes []int) {
 	for i, value := range c.newRow {
-		isSameKey := c.operation == updateOperation && slices.Contains(c.keyIndexes, i) &&
-			value.DataType == c.oldRow[i].DataType && string(value.Data) == string(c.oldRow[i].Data)
-		if value.DataType != pglogrepl.TupleDataTypeToast && (!isSameKey || c.allowsDuplicates) {
+		if value.DataType != pglogrepl.TupleDataTypeToast {
 			indexes = append(indexes, i)
 		}
 	}
@@ -325,95 +299,40 @@ func groupChanges(changes []rowChange) (groups [][]rowChange) {
 	return groups
 }
 
-// statementFormats take the table, the source of the values, the condition, the assigned columns and their values.
-var statementFormats = map[pglogrepl.MessageType]string{
-	insertOperation: "INSERT INTO %[1]s (%[4]s) OVERRIDING SYSTEM VALUE SELECT %[5]s FROM %[2]s",
-	updateOperation: "UPDATE %[1]s t SET (%[4]s) = ROW(%[5]s) FROM %[2]s WHERE %[3]s",
-	deleteOperation: "DELETE FROM %[1]s t USING %[2]s WHERE %[3]s",
-}
-
-const lookupFormat = "SELECT FROM %[1]s t, %[2]s WHERE %[3]s"
-
 // applyGroup runs one statement for changes that have the same target, operation and assigned columns.
 func (w *worker) applyGroup(group []rowChange) error {
 	first := group[0]
-	if first.operation != insertOperation && len(first.keyIndexes) == 0 {
-		return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the publisher has sent no replica identity")
-	}
-	count, err := w.runGroup(statementFormats[first.operation], group)
-	switch {
-	case err != nil || count == int64(len(group)) || first.hasTriggers && first.operation == insertOperation:
-		return err
-	case count < int64(len(group)):
-		return pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
-	}
-	return pgerror.New(pgerrcode.CardinalityViolation, "%d rows have that key", count)
-}
-
-func (w *worker) runGroup(format string, group []rowChange) (rowCount int64, err error) {
-	var arrays, aliases, conditions, assignedNames, assignedValues []string
-	var parameters [][]byte
-	first := group[0]
-	// addColumn returns the quoted name of the column at index, and the expression of its values.
-	addColumn := func(index int, isOld bool) (name, value string) {
-		parameters = append(parameters, encodeArray(group, index, isOld))
-		arrays, aliases = append(arrays, fmt.Sprintf("$%d::text[]", len(parameters))), append(aliases, fmt.Sprintf("c%d", len(parameters)))
-		column := first.columns[index]
-		return types.QuoteIdentifier(column.Name), fmt.Sprintf("v.c%d::%s", len(parameters), formatBaseType(column.Type))
-	}
-	for i := 0; i < len(first.keyIndexes) && first.oldRow != nil; i++ {
-		name, value := addColumn(first.keyIndexes[i], true)
-		if first.allowsDuplicates { // Some types have no equality.
-			conditions = append(conditions, fmt.Sprintf("t.%s::text IS NOT DISTINCT FROM %s::text", name, value))
-		} else {
-			conditions = append(conditions, fmt.Sprintf("t.%s = %s", name, value))
+	var keyIndexes []int
+	if first.operation != insertOperation {
+		if keyIndexes = first.keyIndexes; len(keyIndexes) == 0 && !first.allowsDuplicates {
+			return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the publisher has sent no replica identity")
 		}
 	}
-	for _, index := range first.listAssignedIndexes() {
-		if name, value := addColumn(index, false); first.operation == updateOperation && first.columns[index].Identity == schema.IdentityAlways {
-			if format == statementFormats[updateOperation] { // No UPDATE may assign it, so it must be unchanged.
-				conditions = append(conditions, fmt.Sprintf("t.%s = %s", name, value))
-			}
-		} else {
-			assignedNames, assignedValues = append(assignedNames, name), append(assignedValues, value)
-		}
+	assignedIndexes := first.listAssignedIndexes()
+	changes := &dml.KeyedChanges{
+		Command: operationNames[first.operation], Namespace: first.name.namespace, Table: first.name.name, AllowsDuplicates: first.allowsDuplicates,
+		KeyColumns: first.listColumnNames(keyIndexes), Columns: first.listColumnNames(assignedIndexes),
 	}
-	if format == statementFormats[updateOperation] && assignedNames == nil {
-		format = lookupFormat
-	}
-	source := fmt.Sprintf("unnest(%s) v (%s)", strings.Join(arrays, ", "), strings.Join(aliases, ", "))
-	return w.session.Run(fmt.Sprintf(format, first.name, source, strings.Join(conditions, " AND "),
-		strings.Join(assignedNames, ", "), strings.Join(assignedValues, ", ")), parameters...)
-}
-
-// formatBaseType omits the modifier, since an explicit cast would truncate a value that an assignment refuses.
-func formatBaseType(t types.Type) string {
-	if t = t.Base(); t.Definition != nil {
-		return t.GetQualifiedName()
-	}
-	return `pg_catalog."` + t.Name() + `"`
-}
-
-// encodeArray returns the text of an array with the old or the new value of the column at index in each change.
-func encodeArray(group []rowChange, index int, isOld bool) []byte {
-	text := []byte{'{'}
 	for _, c := range group {
-		values := c.newRow
-		if isOld {
-			values = c.oldRow
-		}
-		if values[index].DataType != pglogrepl.TupleDataTypeText {
-			text = append(text, "NULL,"...)
-			continue
-		}
-		text = append(text, '"')
-		for _, character := range values[index].Data {
-			if character == '"' || character == '\\' {
-				text = append(text, '\\')
-			}
-			text = append(text, character)
-		}
-		text = append(text, '"', ',')
+		changes.Rows = append(changes.Rows, dml.KeyedRow{Key: listTexts(c.oldRow, keyIndexes), Values: listTexts(c.newRow, assignedIndexes)})
 	}
-	return append(text[:len(text)-1], '}')
+	return w.session.ApplyChanges(changes)
+}
+
+func (t *target) listColumnNames(indexes []int) (names []string) {
+	for _, index := range indexes {
+		names = append(names, t.columns[index].Name)
+	}
+	return names
+}
+
+// listTexts returns the values at indexes, in which nil is NULL.
+func listTexts(values row, indexes []int) [][]byte {
+	texts := make([][]byte, len(indexes))
+	for i, index := range indexes {
+		if values[index].DataType == pglogrepl.TupleDataTypeText {
+			texts[i] = append([]byte{}, values[index].Data...)
+		}
+	}
+	return texts
 }

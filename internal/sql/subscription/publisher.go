@@ -192,16 +192,19 @@ func (p *publisher) describeCopy(ctx context.Context, table tableName) (columns 
 		columnCondition, filter = "attname = ANY (attnames)", "rowfilter"
 	}
 	rows, err := p.query(ctx, `SELECT attname, relkind, (SELECT string_agg(coalesce(%s, 'true'), ' OR ') FROM %s)
-		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid = %s::regclass AND attnum > 0 AND NOT attisdropped
-		AND attgenerated = '' AND EXISTS (SELECT FROM %s AND %s) ORDER BY attnum`,
-		filter, entries, types.QuoteLiteral(table.String()), entries, columnCondition)
+		FROM pg_class c LEFT JOIN (SELECT attnum, attname FROM pg_attribute WHERE attrelid = %[3]s::regclass AND attnum > 0
+			AND NOT attisdropped AND attgenerated = '' AND EXISTS (SELECT FROM %[2]s AND %[4]s)) published ON true
+		WHERE c.oid = %[3]s::regclass AND EXISTS (SELECT FROM %[2]s) ORDER BY attnum`,
+		filter, entries, types.QuoteLiteral(table.String()), columnCondition)
 	if err != nil {
 		return nil, "", err
 	} else if len(rows) == 0 {
-		return nil, "", jobs.MarkFinal(pgerror.New(pgerrcode.UndefinedTable, "the publications have no column of the table %s", table))
+		return nil, "", jobs.MarkFinal(pgerror.New(pgerrcode.UndefinedTable, "the publications do not have the table %s", table))
 	}
 	for _, row := range rows {
-		columns = append(columns, string(row[0]))
+		if row[0] != nil { // A table without published columns has one row of NULL.
+			columns = append(columns, string(row[0]))
+		}
 	}
 	source := table.String()
 	if isPartitioned := string(rows[0][1]) == "p"; !isPartitioned {

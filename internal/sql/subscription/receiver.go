@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// A batch ends with the first commit after either bound. A larger transaction is applied in parts of that size.
 	maxBatchBytes   = 8 << 20
 	maxBatchChanges = 10_000
+	// emptyInsertBytes is the length of the message that inserts a row without columns.
+	emptyInsertBytes = 8
 )
 
 // change is an insert, an update, a delete or a truncation on the publisher.
@@ -43,6 +46,8 @@ type batch struct {
 	// end, unless zero, follows the changes and lies between two transactions. endTime is by the publisher's clock.
 	end     pglogrepl.LSN
 	endTime time.Time
+	// needsCommit is set if end must be stored even without changes, as after a skipped transaction.
+	needsCommit bool
 }
 
 // receiver reads the stream of a slot while the worker applies the previous batch.
@@ -58,7 +63,9 @@ type receiver struct {
 	partial      []change
 	partialBytes int
 	// isSplit is set once a part of the open transaction has been queued.
-	isSplit    bool
+	isSplit bool
+	// isSkipped is set from the start of the transaction that the subscription skips until its end is queued.
+	isSkipped  bool
 	reportTime time.Time
 
 	mutex sync.Mutex
@@ -94,10 +101,10 @@ func (r *receiver) tryEnqueue(end pglogrepl.LSN, endTime time.Time) bool {
 	if r.isSealed || r.isSplit && (len(r.queued.changes) > 0 || r.queued.end != 0) {
 		return false
 	}
-	r.queued = batch{append(r.queued.changes, r.partial...), max(end, r.queued.end), endTime}
+	r.queued = batch{append(r.queued.changes, r.partial...), max(end, r.queued.end), endTime, r.queued.needsCommit || r.isSkipped}
 	r.queuedBytes += r.partialBytes
 	r.isSealed = r.isSplit || r.queuedBytes >= maxBatchBytes || len(r.queued.changes) >= maxBatchChanges
-	r.partial, r.partialBytes, r.isSplit = r.partial[:0], 0, end == 0
+	r.partial, r.partialBytes, r.isSplit, r.isSkipped = r.partial[:0], 0, end == 0, false
 	signal(r.queueFilled)
 	return true
 }
@@ -190,6 +197,9 @@ func (r *receiver) handleCopyData(ctx context.Context, data []byte) (err error) 
 	if err != nil {
 		return err
 	}
+	if len(record.WALData) == emptyInsertBytes && pglogrepl.MessageType(record.WALData[0]) == insertOperation {
+		record.WALData = append(slices.Clip(record.WALData), 0) // pglogrepl requires at least one column.
+	}
 	message, err := pglogrepl.Parse(record.WALData)
 	added := change{operation: pglogrepl.MessageType(record.WALData[0]), commit: r.commit}
 	var relationIDs []uint32
@@ -200,6 +210,7 @@ func (r *receiver) handleCopyData(ctx context.Context, data []byte) (err error) 
 		if r.commit = message.FinalLSN; r.limit != 0 && r.commit >= r.limit {
 			return r.advance(ctx, r.limit, message.CommitTime)
 		}
+		r.isSkipped = uint64(r.commit) == r.source.subscription.SkippedCommit
 	case *pglogrepl.CommitMessage:
 		r.commit = 0
 		r.recordReceipt(message.TransactionEndLSN, record.ServerTime)
@@ -214,7 +225,7 @@ func (r *receiver) handleCopyData(ctx context.Context, data []byte) (err error) 
 	case *pglogrepl.TruncateMessage:
 		relationIDs, added.restartsSequences = message.RelationIDs, message.Option&pglogrepl.TruncateOptionRestartIdentity != 0
 	}
-	if len(relationIDs) == 0 || uint64(r.commit) == r.source.subscription.SkippedCommit {
+	if len(relationIDs) == 0 || r.isSkipped {
 		return err
 	}
 	for _, id := range relationIDs {

@@ -1,12 +1,13 @@
 // Package subscription applies the publications of a PostgreSQL server, or of another cluster, to local tables.
 //
-// An enabled schema.Subscription has a job, whose worker runs ordinary SQL statements in a Session. Each of its
+// An enabled schema.Subscription has a job, whose worker writes through a Session. Each of its
 // transactions holds whole transactions of the publisher, and updates the subscription's progress row.
 //
 // Invariants:
 //   - Every copied table has exactly the publisher's commits before progress.position.
 //   - A transaction commits only if the row still has the progress that its worker last read or wrote. So a change is
 //     applied once, even if an earlier worker's commit arrives late.
+//   - A child of region_from is in its parent's region. If it has no parent, progress.orphanedKeys has its foreign key.
 //   - The publisher's slot advances past a change only after that has committed here.
 package subscription
 
@@ -25,12 +26,14 @@ import (
 	"github.com/jackc/pglogrepl"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -40,8 +43,15 @@ const jobKind = "subscription"
 
 // Session is a local SQL session in which foreign keys have no checks and no actions.
 type Session interface {
-	// Run runs one statement, whose parameters are in text format. The rowCount is that of its command tag.
-	Run(statement string, parameters ...[]byte) (rowCount int64, err error)
+	// Run runs one statement. The rowCount is that of its command tag.
+	Run(statement string) (rowCount int64, err error)
+	// ApplyChanges runs changes as one statement.
+	ApplyChanges(changes *dml.KeyedChanges) error
+	// FinishWrites must precede COMMIT. It fires the deferred triggers, and moves the children of region_from to their parents.
+	// It returns the foreign keys that have got orphans.
+	FinishWrites() (orphanedKeys []schema.OID, err error)
+	// TruncateAlone empties table, which is a quoted name, whatever references it.
+	TruncateAlone(table string) error
 	// Copy runs a COPY FROM STDIN of input.
 	Copy(statement string, input io.Reader) error
 	// RunInTransaction runs body as a statement of the open transaction, which then depends on the descriptor oid.
@@ -58,7 +68,7 @@ type Config struct {
 	Catalogs  *schema.Cache
 	ClusterID string
 	// OpenSession takes the parameters of a startup message. The end of ctx interrupts the session.
-	OpenSession func(ctx context.Context, parameters map[string]string) (Session, error)
+	OpenSession func(ctx context.Context, parameters map[string]string, mayHaveOrphans func(foreignKey schema.OID) bool) (Session, error)
 	// Dial connects to a publisher's TCP address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -191,12 +201,24 @@ type progress struct {
 	position pglogrepl.LSN
 	// copyIDs has the schema.SubscribedTable.CopyID of each finished copy.
 	copyIDs []int64
+	// partialCopyID, unless zero, is that of a copy of which only some parts have committed.
+	partialCopyID int64
+	// orphanedKeys has each foreign key of region_from under which the subscription has left a child without its parent.
+	orphanedKeys []schema.OID
+}
+
+// storesExtendedProgress reports whether all nodes can read partialCopyID and orphanedKeys.
+func (s *Service) storesExtendedProgress() bool {
+	return s.Host.GetTopology().IsVersionActive(clusterversion.Version6)
 }
 
 const (
 	progressIndex                 = 2
 	positionColumn kvrow.ColumnID = 1
 	copyIDsColumn  kvrow.ColumnID = 2
+	// The following columns are absent if they are zero or empty.
+	partialCopyIDColumn kvrow.ColumnID = 3
+	orphanedKeysColumn  kvrow.ColumnID = 4
 )
 
 func getProgressKey(subscription schema.OID) []byte {
@@ -217,6 +239,12 @@ func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock
 	for encoded := range slices.Chunk(fields.Bytes, 8) {
 		p.copyIDs = append(p.copyIDs, int64(binary.BigEndian.Uint64(encoded)))
 	}
+	p.partialCopyID, _ = rows[0].GetInt(partialCopyIDColumn)
+	if fields.SeekColumn(orphanedKeysColumn) {
+		for encoded := range slices.Chunk(fields.Bytes, 4) {
+			p.orphanedKeys = append(p.orphanedKeys, binary.BigEndian.Uint32(encoded))
+		}
+	}
 	return p, nil
 }
 
@@ -225,7 +253,18 @@ func (p progress) encode() kvrow.Row {
 	for _, id := range p.copyIDs {
 		copyIDs = binary.BigEndian.AppendUint64(copyIDs, uint64(id))
 	}
-	return kvrow.NewRow(nil).AppendInt(positionColumn, int64(p.position)).AppendBytes(copyIDsColumn, copyIDs)
+	encoded := kvrow.NewRow(nil).AppendInt(positionColumn, int64(p.position)).AppendBytes(copyIDsColumn, copyIDs)
+	if p.partialCopyID != 0 {
+		encoded = encoded.AppendInt(partialCopyIDColumn, p.partialCopyID)
+	}
+	var orphanedKeys []byte
+	for _, oid := range p.orphanedKeys {
+		orphanedKeys = binary.BigEndian.AppendUint32(orphanedKeys, oid)
+	}
+	if orphanedKeys != nil {
+		encoded = encoded.AppendBytes(orphanedKeysColumn, orphanedKeys)
+	}
+	return encoded
 }
 
 func (p progress) needsCopy(table schema.SubscribedTable) bool {

@@ -1,12 +1,10 @@
 package subscription
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"reflect"
 	"slices"
@@ -21,7 +19,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
 // catalogPollInterval bounds how long a worker outlasts a change of its subscription.
@@ -43,6 +40,10 @@ type worker struct {
 	// progress is the committed one.
 	progress        progress
 	isInTransaction bool
+	// latestCommit is the transaction of the latest change that writeBatch has got.
+	latestCommit pglogrepl.LSN
+	// sharedKeys has the foreign keys of region_from whose tables another subscription writes. It is nil until a transaction needs it.
+	sharedKeys map[schema.OID]bool
 }
 
 func (w *worker) updateStatus(update func(*Status)) Status {
@@ -66,7 +67,7 @@ func (w *worker) run(parent context.Context) (err error) {
 		"application_name": "subscription " + w.subscription.Name, "session_replication_role": "replica",
 		"default_transaction_read_only": "off", "idle_session_timeout": "0", "local_only": "off",
 	})
-	if w.session, err = w.service.OpenSession(ctx, parameters); err != nil {
+	if w.session, err = w.service.OpenSession(ctx, parameters, w.mayHaveOrphans); err != nil {
 		return err
 	}
 	defer w.session.Close()
@@ -124,14 +125,20 @@ func (w *worker) begin(ctx context.Context) (err error) {
 	} else if w.catalog, err = w.readCatalog(ctx); err != nil {
 		return err
 	}
-	w.isInTransaction = true
+	w.isInTransaction, w.sharedKeys = true, nil
 	return w.runStatement("BEGIN")
 }
 
 // commit stores next together with the rows of the open transaction.
 func (w *worker) commit(ctx context.Context, next progress) error {
 	oid := w.subscription.OID
-	err := w.session.RunInTransaction(oid, func(txn kv.Txn, catalog *schema.Catalog) error {
+	orphanedKeys, err := w.session.FinishWrites()
+	if err != nil {
+		return err
+	} else if orphanedKeys != nil {
+		next.orphanedKeys = slices.Compact(slices.Sorted(slices.Values(append(orphanedKeys, next.orphanedKeys...))))
+	}
+	err = w.session.RunInTransaction(oid, func(txn kv.Txn, catalog *schema.Catalog) error {
 		stored, err := readProgress(ctx, txn, oid, kv.LockWait)
 		if err == nil && !reflect.DeepEqual(stored, w.progress) {
 			return errProgressChanged
@@ -180,24 +187,53 @@ func (w *worker) stream(ctx context.Context, limit pglogrepl.LSN) error {
 }
 
 func (w *worker) applyBatch(ctx context.Context, next batch) error {
-	if len(next.changes) > 0 {
-		isWhole := !w.isInTransaction && next.end != 0
-		if err := w.begin(ctx); err != nil {
+	isWhole := !w.isInTransaction && next.end != 0
+	err := w.writeBatch(ctx, next)
+	if err == nil || isTransient(err) || len(next.changes) == 0 && isWhole {
+		return err
+	}
+	w.isInTransaction = false
+	if err := w.runStatement("ROLLBACK"); err != nil {
+		return err
+	}
+	failure, isAttributed := errors.AsType[*changeError](err)
+	if !isAttributed && isWhole && next.changes[0].commit != w.latestCommit {
+		// The error of the commit names no change, so each half of the transactions commits by itself.
+		middle := next.changes[len(next.changes)/2].commit
+		count := slices.IndexFunc(next.changes, func(c change) bool { return c.commit >= middle && c.commit != next.changes[0].commit })
+		if err := w.applyBatch(ctx, batch{changes: next.changes[:count], end: next.changes[count].commit}); err != nil {
 			return err
 		}
-		err := w.applyChanges(next.changes)
-		if failure, hasChange := errors.AsType[*changeError](err); hasChange && isWhole {
-			return cmp.Or(w.commitPrefix(ctx, next.changes, failure.commit), err)
-		} else if err != nil {
+		next.changes = next.changes[count:]
+		return w.applyBatch(ctx, next)
+	} else if !isAttributed {
+		failure = &changeError{addContext(err, "cannot apply the transaction at %v", w.latestCommit), w.latestCommit}
+	}
+	// The position is stored even if no change precedes the failure, so that a later SKIP cannot revive a skipped transaction.
+	count := slices.IndexFunc(next.changes, func(c change) bool { return c.commit == failure.commit })
+	return cmp.Or(w.applyBatch(ctx, batch{changes: next.changes[:max(count, 0)], end: failure.commit, needsCommit: true}), error(failure))
+}
+
+// writeBatch applies next, and commits unless a part of its transaction follows.
+func (w *worker) writeBatch(ctx context.Context, next batch) error {
+	if len(next.changes) > 0 {
+		w.latestCommit = next.changes[len(next.changes)-1].commit
+	}
+	if len(next.changes) > 0 || next.needsCommit {
+		if err := w.begin(ctx); err != nil {
+			return err
+		} else if err := w.applyChanges(next.changes); err != nil {
 			return err
 		}
 	}
 	if next.end == 0 {
 		return nil
 	}
-	// A position without changes is not stored: the slot has nothing for this subscription before it.
+	// Another position without changes is not stored: the slot has nothing for this subscription before it.
 	if w.isInTransaction {
-		if err := w.commit(ctx, progress{next.end, w.progress.copyIDs}); err != nil {
+		advanced := w.progress
+		advanced.position = next.end
+		if err := w.commit(ctx, advanced); err != nil {
 			return err
 		}
 	}
@@ -209,99 +245,19 @@ func (w *worker) applyBatch(ctx context.Context, next batch) error {
 	return nil
 }
 
-// commitPrefix replaces the open transaction with the changes that precede the transaction failedCommit.
-func (w *worker) commitPrefix(ctx context.Context, changes []change, failedCommit pglogrepl.LSN) error {
-	w.isInTransaction = false
-	count := slices.IndexFunc(changes, func(c change) bool { return c.commit == failedCommit })
-	if err := w.runStatement("ROLLBACK"); err != nil || count == 0 {
-		return err
-	}
-	return w.applyBatch(ctx, batch{changes: changes[:count], end: failedCommit})
-}
-
-// copyTables copies the tables that need it from one snapshot, to which it first advances the others. After
-// errSnapshotOutdated, another call copies the remaining ones.
-func (w *worker) copyTables(ctx context.Context) error {
-	var pending []*schema.Table
-	hasCopiedTables := false
-	for _, entry := range w.subscription.Tables {
-		if table := w.catalog.GetTable(entry.Table); table != nil && w.progress.needsCopy(entry) && !entry.IsRemoved {
-			pending = append(pending, table)
-		} else {
-			hasCopiedTables = true
+// mayHaveOrphans is also true if the progress cannot know them: before it has orphanedKeys, or beside another subscription.
+func (w *worker) mayHaveOrphans(foreignKey schema.OID) bool {
+	if w.sharedKeys == nil {
+		w.sharedKeys = map[schema.OID]bool{}
+		for _, child := range w.catalog.FilterTables(func(t *schema.Table) bool { return schema.FindRegionKey(t.ForeignKeys) != nil }) {
+			key := schema.FindRegionKey(child.ForeignKeys)
+			w.sharedKeys[key.OID] = w.isShared(child) || w.isShared(w.catalog.GetTable(key.Parent))
 		}
 	}
-	if len(pending) == 0 {
-		return nil
-	}
-	slices.SortStableFunc(pending, func(a, b *schema.Table) int { return getDepth(w.catalog, a) - getDepth(w.catalog, b) })
-	source, err := w.service.connect(ctx, w.subscription)
-	if err != nil {
-		return err
-	}
-	defer source.close()
-	if _, err := source.query(ctx, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"); err != nil {
-		return err
-	}
-	slot, err := pglogrepl.CreateReplicationSlot(ctx, source.PgConn, fmt.Sprintf("regionsql_copy_%d", schema.NewRandomID()), "pgoutput",
-		pglogrepl.CreateReplicationSlotOptions{Temporary: true, Mode: pglogrepl.LogicalReplication, SnapshotAction: "USE_SNAPSHOT"})
-	if err != nil {
-		return convertPublisherError(ctx, err)
-	}
-	snapshot, err := pglogrepl.ParseLSN(slot.ConsistentPoint)
-	if err == nil && hasCopiedTables {
-		err = w.stream(ctx, snapshot)
-	}
-	if err != nil {
-		return err
-	}
-	current, err := w.service.connect(ctx, w.subscription)
-	if err != nil {
-		return err
-	}
-	defer current.close()
-	for i := 0; i < len(pending) && err == nil; i++ {
-		if err = source.lockUnchangedTable(ctx, getTableName(w.catalog, pending[i]), current); err == nil {
-			err = w.copyTable(ctx, source, pending[i], snapshot)
-		}
-	}
-	return err
+	return !w.service.storesExtendedProgress() || w.sharedKeys[foreignKey] || slices.Contains(w.progress.orphanedKeys, foreignKey)
 }
 
-// copyBufferBytes saves a switch of goroutines for each row.
-const copyBufferBytes = 256 << 10
-
-func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema.Table, snapshot pglogrepl.LSN) error {
-	w.updateStatus(func(s *Status) { s.CopiedTable = table.OID })
-	defer w.updateStatus(func(s *Status) { s.CopiedTable = 0 })
-	name := getTableName(w.catalog, table)
-	columns, copyOut, err := source.describeCopy(ctx, name)
-	if err := cmp.Or(err, w.begin(ctx)); err != nil {
-		return err
-	}
-	reader, writer := io.Pipe()
-	var sender sync.WaitGroup
-	sending, stopSending := context.WithCancel(ctx)
-	defer stopSending()
-	sender.Go(func() {
-		buffered := bufio.NewWriterSize(writer, copyBufferBytes)
-		_, err := source.CopyTo(sending, buffered, copyOut)
-		if err == nil {
-			err = buffered.Flush()
-		}
-		writer.CloseWithError(convertPublisherError(sending, err))
-	})
-	if err = w.session.Copy(fmt.Sprintf("COPY %s (%s) FROM STDIN", name, joinQuoted(columns, types.QuoteIdentifier)), reader); err != nil {
-		stopSending()
-	}
-	reader.Close()
-	if sender.Wait(); err != nil {
-		return addContext(err, "cannot copy the table %s", name)
-	}
-	return w.commit(ctx, progress{snapshot, append(slices.Clip(w.progress.copyIDs), w.subscription.FindTable(table.OID).CopyID)})
-}
-
-// getDepth returns the number of ancestors from which the rows of table take their region. Those must be written first.
+// getDepth returns the number of ancestors from which the rows of table take their region. Writing those first saves moves.
 func getDepth(catalog *schema.Catalog, table *schema.Table) (depth int) {
 	for visited := []schema.OID{table.OID}; ; depth++ {
 		index := slices.IndexFunc(table.ForeignKeys, func(key schema.ForeignKey) bool {
@@ -313,6 +269,13 @@ func getDepth(catalog *schema.Catalog, table *schema.Table) (depth int) {
 		table = catalog.GetTable(table.ForeignKeys[index].Parent)
 		visited = append(visited, table.OID)
 	}
+}
+
+// hasActiveTrigger reports whether a row-level trigger of table or its partitions fires for a subscription, or any
+// trigger if includesStatementLevel is set.
+func hasActiveTrigger(catalog *schema.Catalog, table *schema.Table, includesStatementLevel bool) bool {
+	isActive := func(t *schema.Trigger) bool { return t.IsActive(true) && (t.IsRowLevel || includesStatementLevel) }
+	return slices.ContainsFunc(append(catalog.ListDescendants(table), table), func(t *schema.Table) bool { return slices.ContainsFunc(t.Triggers, isActive) })
 }
 
 // isTransient reports whether the cause of err is not the change that got it.

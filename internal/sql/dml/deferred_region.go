@@ -1,0 +1,220 @@
+package dml
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
+	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// A subscription checks no foreign key, so it writes parents and children in any order, and may leave orphans. Lookups need
+// only that a child whose parent exists is in the parent's home. So the session records in exec.Context.DeferredKeys each
+// value of a key of region_from, with its region, under which misplaced children may be stored:
+//
+//   - that of a child that has not found its parent,
+//   - the former one of a parent,
+//   - if the foreign key has orphans, that of a new parent with each other region.
+//
+// MoveChildrenToParents precedes the commit, and resolves them.
+
+// regionReference is a foreign key of region_from, as its parent sees it.
+type regionReference struct {
+	schema.Reference
+	parentOrdinals []int
+}
+
+func listRegionReferences(s *exec.State, parent *schema.Table) (references []regionReference) {
+	for _, incoming := range s.Catalog.(*schema.Resolver).Catalog.ListReferences(parent.OID) {
+		if incoming.ForeignKey.SharesRegion() {
+			_, columns := incoming.ForeignKey.ListMatchedColumns()
+			references = append(references, regionReference{incoming, parent.GetOrdinals(columns)})
+		}
+	}
+	return references
+}
+
+// deferParentChange records the keys for change, in a session that skips foreign keys.
+func (b *batch) deferParentChange(change *rowChange) {
+	s := b.state
+	for _, r := range b.regionReferences {
+		if change.keepsColumns(r.parentOrdinals) {
+			continue
+		}
+		addKey := func(values []types.Value) {
+			deferRegionKey(s, exec.DeferredKey{Child: r.Child.OID, Constraint: r.ForeignKey.OID, Values: values, IsRemoval: true})
+		}
+		if change.oldRow != nil && countNulls(change.oldRow, r.parentOrdinals) == 0 {
+			addKey(appendProjection(nil, change.oldRow, r.parentOrdinals))
+		}
+		declared := r.parentOrdinals[:len(r.ForeignKey.Columns)]
+		if change.newRow == nil || change.keepsColumns(declared) || countNulls(change.newRow, declared) > 0 || !s.MayHaveOrphans(r.ForeignKey.OID) {
+			continue
+		}
+		for _, home := range b.layout.Homes {
+			if home != change.newHome {
+				addKey(append(appendProjection(nil, change.newRow, declared), types.NewString(s.Regions[home-1])))
+			}
+		}
+	}
+}
+
+// deferRegionKey adds key to s.DeferredKeys. Beyond maxDeferredKeys, one without values stands for all children.
+func deferRegionKey(s *exec.State, key exec.DeferredKey) {
+	if len(s.DeferredKeys) >= maxDeferredKeys {
+		key.Values = nil
+		if slices.ContainsFunc(s.DeferredKeys[maxDeferredKeys:], func(other exec.DeferredKey) bool { return other.Constraint == key.Constraint }) {
+			return
+		}
+	}
+	s.DeferredKeys = append(s.DeferredKeys, key)
+}
+
+// MoveChildrenToParents moves the children under deferred, which are among c.DeferredKeys, to the homes of their parents.
+// It may add further keys. It returns the foreign keys that have orphans, unless c.MayHaveOrphans knows of them.
+// useTable is called for each table that it may write.
+func MoveChildrenToParents(
+	environment *plan.Environment, c *exec.Context, deferred []exec.DeferredKey, useTable func(*schema.Table) error,
+) (orphanedKeys []schema.OID, err error) {
+	scope, movers := plan.NewScope(environment), map[schema.OID]*childMover{}
+	var ordered []*childMover
+	for _, key := range deferred {
+		mover, isCompiled := movers[key.Constraint]
+		if !isCompiled {
+			if mover, err = compileChildMover(scope, key); err != nil {
+				return nil, err
+			} else if movers[key.Constraint] = mover; mover != nil {
+				ordered = append(ordered, mover)
+			}
+		}
+		if mover != nil {
+			mover.deferred = append(mover.deferred, key)
+		}
+	}
+	group := getWriterGroup(scope)
+	group.markObservableOrders(scope)
+	for _, w := range group.writers {
+		if err := useTable(w.table); err != nil {
+			return nil, err
+		}
+	}
+	queue := group.getQueue(scope.NewState(c))
+	for _, mover := range ordered {
+		if err := mover.run(queue); err != nil {
+			return nil, err
+		} else if mover.hasOrphans {
+			orphanedKeys = append(orphanedKeys, mover.OID)
+		}
+	}
+	return orphanedKeys, nil
+}
+
+// childMover resolves the deferred keys of one foreign key.
+type childMover struct {
+	*foreignKey
+	deferred   []exec.DeferredKey
+	checks     parentChecks
+	hasOrphans bool
+}
+
+// compileChildMover returns nil if the foreign key of deferred no longer exists.
+func compileChildMover(scope *plan.Scope, deferred exec.DeferredKey) (*childMover, error) {
+	catalog := scope.Environment.Catalog
+	child := catalog.GetTable(deferred.Child)
+	if child == nil {
+		return nil, nil
+	}
+	w, err := getWriter(scope, child)
+	if err != nil || w.parentRegion == nil || w.parentRegion.OID != deferred.Constraint {
+		return nil, err
+	}
+	key := w.parentRegion.foreignKey
+	parent, err := getWriter(scope, catalog.GetTable(key.Parent))
+	if err != nil {
+		return nil, err
+	}
+	return &childMover{foreignKey: key}, parent.addReference(scope, schema.Reference{Child: child, ForeignKey: key.ForeignKey}, parentMoved)
+}
+
+func (m *childMover) run(q *eventQueue) error {
+	addCheck := func(check parentCheck) error {
+		if check.foreignKey = m.foreignKey; check.isSatisfiable() {
+			m.checks.add(q.state, check, clusterid.GlobalHome)
+		}
+		if len(m.checks.checks) < maxBatchRows {
+			return nil
+		}
+		return m.resolveChecks(q)
+	}
+	// A key that lets children move comes first, since the others fail if a misplaced child remains.
+	getRank := func(key exec.DeferredKey) int {
+		if key.Values == nil {
+			return 1
+		} else if !key.IsRemoval && !key.HasGuessedRegion {
+			return 2
+		}
+		return 0
+	}
+	slices.SortStableFunc(m.deferred, func(a, b exec.DeferredKey) int { return cmp.Compare(getRank(a), getRank(b)) })
+	for _, key := range m.deferred {
+		var err error
+		if key.Values != nil {
+			err = addCheck(parentCheck{values: key.Values, isRemoval: key.IsRemoval, hasGuessedRegion: key.HasGuessedRegion})
+		} else {
+			all := newChildSearch(m.foreignKey)
+			all.childPrefix = newKeyPrefix(all.childPrefix.index, nil)
+			err = all.visitCandidates(q.state, [][]types.Value{nil}, func(child []types.Value) error {
+				return addCheck(parentCheck{values: appendProjection(nil, child, m.childOrdinals), hasGuessedRegion: true})
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return m.resolveChecks(q)
+}
+
+// resolveChecks empties m.checks.
+func (m *childMover) resolveChecks(q *eventQueue) error {
+	s := q.state
+	missing, err := m.checks.takeMissing(s)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	parentKeys := make([][]byte, len(missing))
+	for i, check := range missing {
+		parentKeys[i] = m.parentPrefix.appendKey(nil, m.parentPrefix.listHomes(check.values)[0], check.values)
+	}
+	if err := m.parentIndex.FindHomes(s.Ctx, s.Txn, parentKeys, kv.ReadOptions{SeeStatementWrites: true}); err != nil {
+		return err
+	}
+	var parentless, conflicting []parentCheck
+	for i, check := range missing {
+		if home := kvkey.GetPartition(parentKeys[i]).Home; home == clusterid.GlobalHome {
+			parentless = append(parentless, check)
+		} else if !check.isRemoval && !check.hasGuessedRegion { // The publisher has named the child's region.
+			conflicting = append(conflicting, check)
+		} else if err := q.addMove(m.findMove(), check, home); err != nil {
+			return err
+		}
+	}
+	q.movesChildren = true
+	if err := q.runEvents(); err != nil {
+		return err
+	} else if err := findOrphan(s, conflicting, nil); err != nil || m.hasOrphans || s.MayHaveOrphans(m.OID) {
+		return err
+	}
+	err = findOrphan(s, parentless, nil)
+	if m.hasOrphans = err != nil && pgerror.GetCode(err) == pgerrcode.ForeignKeyViolation; m.hasOrphans {
+		return nil
+	}
+	return err
+}

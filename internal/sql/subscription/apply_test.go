@@ -1,0 +1,175 @@
+package subscription_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"regionsql/internal/server/servertest"
+)
+
+const (
+	withoutCopy = " WITH (enabled = false, copy_data = false)"
+	createAudit = `CREATE TABLE audit (number serial, event text);
+		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO public.audit (event) VALUES (TG_LEVEL || '_' || TG_OP); RETURN NULL; END $$`
+)
+
+// applyTogether runs statements on the publisher while the subscription is disabled, so that they form one batch.
+func (f *fixture) applyTogether(statements ...string) {
+	f.Helper()
+	f.execute(f.subscriber, "ALTER SUBSCRIPTION s DISABLE")
+	time.Sleep(time.Second)
+	f.execute(f.publisher, statements...)
+	f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
+	f.waitUntilApplied()
+}
+
+func TestChangeTakesOneOfEqualRows(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (amount numeric, note json); ALTER TABLE t REPLICA IDENTITY FULL")
+		f.execute(f.subscriber, "CREATE TABLE t (amount numeric(12, 2), note json, local text DEFAULT 'default')", createAudit,
+			"CREATE TRIGGER record AFTER UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION record(); ALTER TABLE t ENABLE ALWAYS TRIGGER record",
+			createSubscription+withoutCopy)
+		f.applyTogether("INSERT INTO t SELECT 10, NULL FROM generate_series(1, 4)")
+		f.execute(f.subscriber, "ALTER TABLE t ALTER local SET DEFAULT 'replaced'")
+		const oneRow = " WHERE ctid = (SELECT ctid FROM t WHERE note IS NULL LIMIT 1)"
+		f.applyTogether("UPDATE t SET note = '[]'"+oneRow, "DELETE FROM t"+oneRow)
+		f.checkRows("t", "(10.00,,default) (10.00,,default) (10.00,[],default)")
+		f.checkRows("audit", "(1,ROW_UPDATE) (2,ROW_DELETE)")
+	})
+}
+
+func TestOnlyRowTriggersFire(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE parts (id int PRIMARY KEY, n int)")
+		f.execute(f.subscriber, createAudit, `CREATE TABLE t (id int PRIMARY KEY, n int);
+			CREATE TRIGGER statement AFTER INSERT OR UPDATE OR DELETE ON t EXECUTE FUNCTION record();
+			CREATE TRIGGER skip BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION record();
+			ALTER TABLE t ENABLE ALWAYS TRIGGER statement, ENABLE ALWAYS TRIGGER skip;
+			CREATE TABLE parts (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+			CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10); CREATE TABLE high (n int, id int NOT NULL);
+			ALTER TABLE parts ATTACH PARTITION high DEFAULT;
+			CREATE TRIGGER record AFTER INSERT OR UPDATE ON low FOR EACH ROW EXECUTE FUNCTION record();
+			ALTER TABLE low ENABLE REPLICA TRIGGER record`, createSubscription+withoutCopy)
+		f.applyTogether("INSERT INTO t VALUES (1, 1)", "UPDATE t SET n = 2", "DELETE FROM t",
+			"INSERT INTO parts VALUES (1, 1), (11, 1), (12, 1)", "UPDATE parts SET n = 2", "UPDATE parts SET id = 13 WHERE id = 1", "DELETE FROM parts WHERE id = 11")
+		f.checkRows("t", "(1,1)")
+		f.checkRows("high", "(2,12) (2,13)")
+		f.checkRows("audit", "(1,ROW_UPDATE) (2,ROW_DELETE) (3,ROW_INSERT) (4,ROW_UPDATE)")
+	})
+}
+
+func TestKeyWithoutLocalPrimaryKey(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, n int)")
+		f.execute(f.subscriber, "CREATE DOMAIN small AS int CHECK (VALUE < 5); CREATE TABLE t (id int, n small)", createSubscription+withoutCopy)
+		f.applyTogether("INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)")
+		f.applyTogether("UPDATE t SET n = n + 1", "DELETE FROM t WHERE id = 2")
+		f.checkRows("t", "(1,2) (3,4)")
+		f.execute(f.subscriber, "INSERT INTO t VALUES (1, 0)")
+		f.execute(f.publisher, "UPDATE t SET n = 5 WHERE id = 1")
+		f.waitForFailure("several rows have that key")
+		f.execute(f.subscriber, "DELETE FROM t WHERE n = 0", "ALTER SUBSCRIPTION s ENABLE")
+		f.waitForFailure("domain small")
+	})
+}
+
+func TestSkippedTransactionsStaySkipped(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY)")
+		f.execute(f.subscriber, `CREATE TABLE t (id int PRIMARY KEY CHECK (id NOT IN (1, 2)));
+			CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'refused %', NEW.id; END $$;
+			CREATE CONSTRAINT TRIGGER refuse AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 4) EXECUTE FUNCTION refuse();
+			ALTER TABLE t ENABLE ALWAYS TRIGGER refuse`, createSubscription+withoutCopy)
+		for id := 1; id <= 6; id++ {
+			f.execute(f.publisher, fmt.Sprintf("INSERT INTO t VALUES (%d)", id))
+		}
+		for _, pattern := range []string{`\(id\)=\(1\) of the transaction at (\S+):`, `\(id\)=\(2\) of the transaction at (\S+):`, `the transaction at (\S+): refused 4`} {
+			f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
+			f.execute(f.subscriber, "ALTER SUBSCRIPTION s SKIP (lsn = '"+f.waitForFailure(pattern)[1]+"')")
+		}
+		f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
+		f.waitUntilApplied()
+		f.checkRows("t", "(3) (5) (6)")
+	})
+}
+
+// The publisher has no foreign keys, so it writes parents and children in any order.
+func TestChildrenEndInTheirParentsRegion(t *testing.T) {
+	runWithFixture(t, threeRegions, func(f *fixture) {
+		const byRow = " WITH (locality = 'regional_by_row', region_column = 'region'"
+		f.execute(f.publisher, `CREATE TABLE orders (id int PRIMARY KEY, region text);
+			CREATE TABLE lines (id int PRIMARY KEY, order_id int); CREATE TABLE notes (line_id int, n int, PRIMARY KEY (line_id, n))`)
+		f.execute(f.subscriber, "CREATE TABLE orders (id int PRIMARY KEY, region text)"+byRow+")",
+			"CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders, region text)"+byRow+", region_from = 'order_id')",
+			"CREATE TABLE notes (line_id int REFERENCES lines, n int, region text, PRIMARY KEY (line_id, n))"+byRow+", region_from = 'line_id')",
+			createSubscription+withoutCopy)
+		insertOrder := func(id, region int) string {
+			return fmt.Sprintf("INSERT INTO orders VALUES (%d, '%s');", id, f.cluster.Regions[region])
+		}
+		for _, transactions := range [][]string{
+			{insertOrder(1, 1) + "INSERT INTO lines VALUES (1, 1); INSERT INTO notes VALUES (1, 1)"},
+			{"DELETE FROM orders; UPDATE notes SET n = 2;" + insertOrder(1, 2)},
+			{"UPDATE orders SET id = id", "DELETE FROM orders", insertOrder(1, 1), "INSERT INTO lines VALUES (2, 1)"},
+			// The parents are in a later part of the transaction.
+			{"INSERT INTO notes SELECT 3, i FROM generate_series(1, 10001) i; INSERT INTO lines VALUES (3, 2);" + insertOrder(2, 2)},
+			{"DELETE FROM notes WHERE n > 2"},
+			// Each orphan gets its parent after a restart of the worker.
+			{"DELETE FROM orders WHERE id = 1", "INSERT INTO notes VALUES (4, 1)"},
+			{insertOrder(1, 0), "INSERT INTO lines VALUES (4, 2)"},
+			{"UPDATE orders SET id = id + 10; UPDATE orders SET id = 13 - id"},
+		} {
+			f.applyTogether(transactions...)
+			f.waitUntilApplied("orders", "(SELECT id, order_id FROM lines)", "(SELECT line_id, n FROM notes)")
+			// The sums keep the joins from relying on the regions.
+			f.checkRows("(SELECT l.* FROM lines l JOIN orders o ON o.id + 0 = order_id + 0 WHERE o.region <> l.region)", "")
+			f.checkRows("(SELECT n.* FROM notes n JOIN lines l ON l.id + 0 = line_id + 0 WHERE l.region <> n.region)", "")
+		}
+	})
+}
+
+func TestPublishedRegionOfChild(t *testing.T) {
+	runWithFixture(t, threeRegions, func(f *fixture) {
+		const byRow = " WITH (locality = 'regional_by_row', region_column = 'region'"
+		const orders, lines = "CREATE TABLE orders (id int PRIMARY KEY, region text)", "CREATE TABLE lines (order_id int REFERENCES orders, region text)"
+		f.execute(f.publisher, orders, lines, "ALTER TABLE lines REPLICA IDENTITY FULL")
+		f.execute(f.subscriber, orders+byRow+")", lines+byRow+", region_from = 'order_id')", createSubscription+withoutCopy)
+		f.applyTogether(fmt.Sprintf("INSERT INTO orders VALUES (1, '%s'); INSERT INTO lines SELECT * FROM orders", f.cluster.Regions[1]))
+		f.applyTogether(fmt.Sprintf("UPDATE orders SET region = '%s'; UPDATE lines SET region = '%[1]s'", f.cluster.Regions[2]))
+		f.waitUntilApplied("orders", "lines")
+		f.execute(f.publisher, fmt.Sprintf("INSERT INTO lines VALUES (1, '%s')", f.cluster.Regions[0]))
+		f.waitForFailure(`the transaction at \S+: .*violates foreign key constraint`)
+	})
+}
+
+func TestCopyInPartsStartsAgain(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.executeOnBoth("CREATE TABLE large (id int PRIMARY KEY, note text); CREATE TABLE child (id int REFERENCES large); CREATE TABLE mixed (id int)")
+		f.execute(f.publisher, `INSERT INTO large SELECT i, repeat(E'a\n', 100) FROM generate_series(1, 5000) i;
+			INSERT INTO child VALUES (1); INSERT INTO mixed SELECT id FROM large`)
+		f.execute(f.subscriber, "ALTER TABLE large ADD CONSTRAINT early CHECK (id < 5000)",
+			"INSERT INTO mixed VALUES (0); ALTER TABLE mixed ADD CONSTRAINT early CHECK (id < 5000) NOT VALID", createSubscription)
+		f.waitForFailure("cannot copy the table public.large")
+		f.checkRows("(SELECT count(*) > 1000 FROM large)", "(t)")
+		f.execute(f.publisher, "DELETE FROM large WHERE id = 2")
+		f.execute(f.subscriber, "ALTER TABLE large DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
+
+		// A table with rows of its own has one transaction.
+		f.waitForFailure("cannot copy the table public.mixed")
+		f.checkRows("mixed", "(0)")
+		f.execute(f.subscriber, "ALTER TABLE mixed DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
+		f.waitUntilApplied("large", "child", "(SELECT * FROM mixed WHERE id > 0)")
+		servertest.WaitUntilTrue(f, f.subscriber, time.Minute, "SELECT count(*) = 5001 FROM mixed")
+	})
+}
+
+func TestTableWithoutColumns(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t SELECT FROM generate_series(1, 2)")
+		f.execute(f.subscriber, "CREATE TABLE t (local int DEFAULT 7)", createSubscription)
+		f.waitUntilApplied()
+		f.applyTogether("INSERT INTO t SELECT FROM generate_series(1, 2)", "DELETE FROM t WHERE ctid = (SELECT ctid FROM t LIMIT 1)")
+		f.checkRows("t", "(7) (7) (7)")
+	})
+}

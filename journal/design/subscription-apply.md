@@ -1,0 +1,28 @@
+# How a subscription applies changes
+
+**Problem.** A subscription formatted SQL statements and inferred the outcome from their row counts. It could not address one of several equal rows, tell a skipped row from a missing one, or omit statement triggers.
+It also relied on the order of parents and children for their regions, although it reorders changes and splits large transactions.
+
+## Rows
+
+| Option | Result |
+| --- | --- |
+| SQL text with `ctid` | Not built. It still fires statement triggers, and still counts a skipped row as missing. |
+| Every change in the publisher's order | Not built. Alternating parents and children would cost a round trip to another region for each row. |
+| Groups of changes with distinct keys, applied by key | Chosen. `dml.CompileKeyedChanges` locks one row for each change, and passes it to the ordinary row writer. |
+
+The order of different keys is visible only to unique indexes, triggers and regions. A false duplicate leads to a bisection, and a table with a row trigger takes its changes one by one.
+
+## Regions
+
+The session records each key under which a misplaced child may be stored, and moves those children before the commit (`dml/deferred_region.go`). So no order is wrong.
+
+The first plan refused orphans at the commit. That was a wrong guess: lookups read every region if the parent is missing, so orphans are visible, and a deleted parent did not stop a subscription before.
+But the parent of an orphan may arrive in any later transaction. A search for children after every new parent would scan a child table without an index in each batch.
+So the progress row lists the foreign keys that have had an orphan, and only those cause the search. All do before the upgrade is finalized, or if two subscriptions write the tables.
+
+## The initial copy
+
+A transaction holds about 6 GB, so a large table needs several. The publisher's snapshot ends with the connection, so an interrupted copy cannot continue.
+Continuing by key ranges from a new snapshot was not built: an update can move a row across the boundary. The subscription truncates the table instead.
+That undoes exactly the copy only if the table was empty, has no active trigger and no other subscription. Any other table keeps one transaction.
