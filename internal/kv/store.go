@@ -460,6 +460,8 @@ type Stats struct {
 	// LockWait counts the longest of parallel waits.
 	LockWait time.Duration
 	Commit   CommitKind
+	// CommitTimestamp is zero for NoCommit.
+	CommitTimestamp hlc.Timestamp
 }
 
 // CommitKind names the protocol by which a transaction committed.

@@ -487,3 +487,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A subscription stored children in the wrong region](subscription-misplaces-children.md) | Children move to their parents before the commit |
 | [A second SKIP brought back the first transaction](skipped-transaction-returns.md) | The position after a skipped transaction is stored |
 | [A table above 6 GB could not move in](initial-copy-exceeds-transaction.md) | The initial copy commits in parts |
+| [Notifications of one node left the order of their commits](notifications-leave-commit-order.md) | Overlapping commits are published by timestamp |
+| [An orderly restart disconnected a distant listener](restart-disconnects-listener.md) | A stopping node waits while its followers poll |

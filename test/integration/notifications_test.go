@@ -165,3 +165,52 @@ func TestUnknownCommitOutcomeDisconnectsItsListeners(t *testing.T) {
 		expectNotification(t, listener, pgerrcode.CrashShutdown)
 	})
 }
+
+// A region-durable commit is visible a round trip before it returns.
+func TestNotificationsKeepTheOrderOfCommits(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, RoundTrip: 80 * time.Millisecond})
+		listener, first, second := connectListener(t, cluster, 1), cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, first, "CREATE TABLE orders (state text) WITH (locality = 'regional'); INSERT INTO orders VALUES ('new')")
+		servertest.Execute(t, first, "SET commit_durability = 'region'")
+		servertest.WaitUntil(t, time.Minute, func() error {
+			_, err := first.Exec(t.Context(), "UPDATE orders SET state = 'open'")
+			return err
+		})
+		var committer sync.WaitGroup
+		committer.Go(func() { servertest.Execute(t, first, "UPDATE orders SET state = 'paid'; NOTIFY jobs, 'paid'") })
+		for servertest.QueryValue[string](t, second, "SELECT state FROM orders") != "paid" {
+			time.Sleep(time.Millisecond)
+		}
+		servertest.Execute(t, second, "UPDATE orders SET state = 'shipped'; NOTIFY jobs, 'shipped'")
+		servertest.Execute(t, second, "NOTIFY jobs, 'without writes'")
+		committer.Wait()
+		for _, payload := range []string{"paid", "shipped", "without writes"} {
+			expectNotification(t, listener, payload)
+		}
+	})
+}
+
+func TestOrderlyRestartWaitsForADistantListener(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const notificationCount = 1500
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, RoundTrip: 220 * time.Millisecond})
+		listener, sender := connectListener(t, cluster, 1), cluster.Connect(3)
+		servertest.Execute(t, sender, "NOTIFY jobs, 'first'")
+		expectNotification(t, listener, "first")
+		servertest.Execute(t, sender, "SELECT count(pg_notify('jobs', lpad(n::text, 7900))) FROM generate_series(1, $1::int) n", notificationCount)
+		sender.Close(t.Context())
+		var restarter sync.WaitGroup
+		defer restarter.Wait()
+		restarter.Go(func() {
+			cluster.GetServer(3).Drain(t.Context())
+			cluster.Restart(3)
+		})
+		for number := 1; number <= notificationCount; number++ {
+			expectNotification(t, listener, fmt.Sprintf("%7900d", number))
+		}
+		expectNotification(t, listener, "timeout")
+	})
+}

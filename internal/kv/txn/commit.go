@@ -134,7 +134,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	defer c.releaseMemory()
 	switch {
 	case effects.State == commit.Committed:
-		t.statement.stats.Commit = effects.Kind
+		t.statement.stats.Commit, t.statement.stats.CommitTimestamp = effects.Kind, effects.Timestamp
 		if hasGlobalWrites {
 			t.gateway.recordGlobalWrite(effects.Timestamp)
 		}

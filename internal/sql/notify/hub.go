@@ -67,6 +67,7 @@ type Hub struct {
 	// mutex guards the remaining fields, and those of each Listener.
 	mutex         sync.Mutex
 	outbox, inbox log
+	order         commitOrder
 	// outboxChanged, unless nil, is closed at the next change of outbox or isClosed.
 	outboxChanged chan struct{}
 	isClosed      bool
@@ -97,12 +98,9 @@ func NewHub(config Config) *Hub {
 	return h
 }
 
-// Publish sends the notifications of a transaction after its commit. If isUncertain, the outcome of that is unknown,
-// and their listeners fail instead.
-func (h *Hub) Publish(notifications []Notification, isUncertain bool) {
+// publishLocked takes the arguments of BeginCommit and Commit.Finish.
+func (h *Hub) publishLocked(notifications []Notification, isUncertain bool) {
 	now := h.config.Clock.Now()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	for _, notification := range notifications {
 		published := entry{Notification: notification, time: max(now, h.outbox.getLatestTime()+1), isUncertain: isUncertain}
 		h.outbox.addEntry(published)
@@ -187,8 +185,9 @@ func (h *Hub) failListeners(through hlc.Timestamp, cause error) {
 }
 
 const (
-	// drainTimeout bounds the wait of a stopping node for its followers.
-	drainTimeout      = time.Second
+	// A stopping node waits for its followers until none has polled for drainIdleTimeout, and at most for drainTimeout.
+	drainIdleTimeout  = time.Second
+	drainTimeout      = 14 * time.Second
 	drainPollInterval = 10 * time.Millisecond
 )
 
@@ -196,7 +195,7 @@ const (
 // end of all sessions.
 func (h *Hub) Drain() {
 	h.Close()
-	for start := time.Now(); h.hasFollowers() && time.Since(start) < drainTimeout; {
+	for start := time.Now(); h.hasActiveFollower(start) && time.Since(start) < drainTimeout; {
 		time.Sleep(drainPollInterval)
 	}
 	h.mutex.Lock()
@@ -217,9 +216,15 @@ func (h *Hub) Close() {
 	h.tasks.Wait()
 }
 
-func (h *Hub) hasFollowers() bool {
+// hasActiveFollower reports whether a follower may still fetch the end of the outbox, which was closed at start.
+func (h *Hub) hasActiveFollower(start time.Time) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	maps.DeleteFunc(h.lastPolls, func(_ clusterid.NodeID, lastPoll time.Time) bool { return time.Since(lastPoll) > callTimeout })
-	return len(h.lastPolls) > 0
+	for _, lastPoll := range h.lastPolls {
+		if min(time.Since(lastPoll), time.Since(start)) < drainIdleTimeout {
+			return true
+		}
+	}
+	return false
 }

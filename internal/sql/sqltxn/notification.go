@@ -91,8 +91,8 @@ func (n *Notifications) rollBackTo(mark notificationMark) {
 	n.notifications, n.changes = n.notifications[:keptCount], n.changes[:min(mark.changeCount, len(n.changes))]
 }
 
-// applyCommit follows the commit of the kv.Txn, so a listener that reads after a notification sees that commit.
-func (n *Notifications) applyCommit() {
+// applyChannelChanges follows the commit of the kv.Txn.
+func (n *Notifications) applyChannelChanges() {
 	for _, change := range n.changes {
 		if change.listens {
 			n.Listener.Listen(change.channel)
@@ -100,12 +100,4 @@ func (n *Notifications) applyCommit() {
 			n.Listener.Unlisten(change.channel)
 		}
 	}
-	n.publish(false)
-}
-
-func (n *Notifications) publish(isUncertain bool) {
-	if len(n.notifications) > 0 {
-		n.txn.node.Notifications.Publish(n.notifications, isUncertain)
-	}
-	n.rollBackTo(notificationMark{})
 }

@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/notify"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
 )
@@ -244,12 +245,30 @@ func (t *Transaction) EndBlock() { t.phase = Implicit }
 
 // CommitTxn commits the kv.Txn, if there is one. The caller has verified the deferred keys, and calls FinishCommit.
 func (t *Transaction) CommitTxn() error {
+	n := &t.Notifications
+	var notifying *notify.Commit
+	if len(n.notifications) > 0 {
+		notifying = t.node.Notifications.BeginCommit(n.notifications)
+		defer func() {
+			if t.isCommitting { // A panic has left the outcome unknown.
+				notifying.Finish(0, true)
+			}
+			notifying.Cancel()
+		}()
+	}
+	hasTxn := t.HasSnapshot()
 	err := t.commitWrites()
 	if err == nil {
-		t.Notifications.applyCommit()
-	} else if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		t.Notifications.publish(true)
+		n.applyChannelChanges()
+	} else if pgerror.GetCode(err) != pgerrcode.StatementCompletionUnknown {
+		return err
 	}
+	if notifying != nil && hasTxn { // A listener that reads after a notification sees its commit.
+		notifying.Finish(t.countedStats.CommitTimestamp, err != nil)
+	} else if notifying != nil {
+		notifying.Finish(0, err != nil)
+	}
+	n.rollBackTo(notificationMark{})
 	return err
 }
 
@@ -300,9 +319,6 @@ func (t *Transaction) RollBack() {
 }
 
 func (t *Transaction) end(final *settings.Values) {
-	if t.isCommitting { // A panic has left the outcome unknown.
-		t.Notifications.publish(true)
-	}
 	t.Notifications.rollBackTo(notificationMark{})
 	t.settings.Replace(final, final)
 	for _, call := range t.endCalls {
