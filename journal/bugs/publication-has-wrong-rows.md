@@ -10,4 +10,4 @@ A check when the action is compiled, as for deletions, would refuse `UPDATE pare
 
 A change of a publication's operations or schemas did not conflict with open writers, which had passed the check under the old one. It now conflicts with the users of the tables that it concerns.
 
-**Tests.** `TestPublicationHasPartitionsOfItsSchemaAndNoUnloggedTable`, `TestIndirectChangeNeedsAReplicaIdentity`.
+**Tests.** `TestDumpKeepsUnloggedTables`, `TestPublicationHasPartitionsOfItsSchemaAndNoUnloggedTable`, `TestIndirectChangeNeedsAReplicaIdentity`.

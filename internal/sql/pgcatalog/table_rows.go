@@ -25,7 +25,7 @@ func addClasses(s *rowSet) {
 		}
 	}
 	for _, table := range tables {
-		indexes, persistence := listVisibleIndexes(table), chooseValue(table.IsTemporary(), "t", chooseValue(table.IsUnlogged, "u", "p"))
+		indexes, persistence := listVisibleIndexes(table), getPersistence(s.Catalog, table)
 		class := s.add("oid", table.OID, "relpersistence", persistence, "relname", table.Name, "relnamespace", table.Namespace,
 			"relowner", table.Owner, "relkind", table.GetSQLKind(), "relnatts", countAttributes(table),
 			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
@@ -313,4 +313,14 @@ func addDescriptions(s *rowSet) {
 	for _, c := range append(s.listConstraints(s.listTables()), s.listDomainConstraints()...) {
 		s.addDescription("pg_constraint", c.OID, c.Comment)
 	}
+}
+
+// getPersistence returns pg_class.relpersistence. A sequence has that of its owner, as in PostgreSQL.
+func getPersistence(catalog *schema.Catalog, table *schema.Table) string {
+	if table.IsTemporary() {
+		return "t"
+	} else if table.Sequence != nil && table.Sequence.OwnerTable != 0 {
+		table = catalog.GetTable(table.Sequence.OwnerTable)
+	}
+	return chooseValue(table != nil && table.IsUnlogged, "u", "p")
 }
