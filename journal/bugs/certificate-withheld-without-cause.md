@@ -7,4 +7,6 @@ The test was older than the marker by which a witness proves that it has lost no
 
 **Fix.** The marker alone decides. An empty, older or damaged disk still withholds the certificate, and so does the removal of a witness after T.
 
+The next run of that seed was destroyed just as a new group replaced a paused witness. [That doubt is real](certificate-ignores-earlier-witnesses.md), so the run accepts this one reason.
+
 **Tests.** `TestS20RecoveryTimestampIsTheLowestOfTheBestWitnesses`, and `TestS20ZeroLossIsCertifiedOnlyIfTheDiskOfARestartedWitnessIsCurrent` for the lost disks.

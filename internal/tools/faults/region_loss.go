@@ -61,7 +61,7 @@ type regionLossRun struct {
 	payments            *durablePayments
 	// rebootedNode is zero without RemoveMarkers.
 	rebootedNode int
-	// allowedDoubts has the reasons for which the injected faults may prevent a certificate of zero loss.
+	// allowedDoubts has patterns of the reasons for which the injected faults may prevent a certificate of zero loss.
 	allowedDoubts []string
 }
 
@@ -276,6 +276,8 @@ func (r *regionLossRun) disturbCopies() (restore func()) {
 			}
 		}), "choose one of the %s", role)
 	}
+	// A new group replaces a disturbed witness at once, and the loss can follow that commit within the export's lag.
+	r.allowedDoubts = append(r.allowedDoubts, `a witness of group \d+ was replaced at the time of the loss`)
 	var paused, cutOff []int
 	for _, id := range disturbed {
 		if r.random.IntN(2) == 0 {
@@ -313,7 +315,9 @@ func (r *regionLossRun) recoverRegion(region string) error {
 	if err != nil {
 		return err
 	}
-	isAllowed := func(doubt string) bool { return strings.Contains(output, "Zero loss is not certified: "+doubt) }
+	isAllowed := func(doubt string) bool {
+		return regexp.MustCompile("Zero loss is not certified: " + doubt).MatchString(output)
+	}
 	if !strings.Contains(output, "Zero loss is certified") && !slices.ContainsFunc(r.allowedDoubts, isAllowed) {
 		return fmt.Errorf("the output does not certify zero loss, and gives none of the reasons %q", r.allowedDoubts)
 	}
