@@ -19,3 +19,12 @@ rows into one Pebble batch, which also panics at 4 GiB. Nothing counted the chan
 **Cost.** A batch that spills flushes the memtable first. A slot or an archive is lost, instead of the node, if its changes do not fit.
 
 **Tests.** `TestSmallChangesOfWideRowsAreStoredInBoundedParts`, `TestCapturesOfWideRowsAreBoundedAndMatchTheModel`, `TestLargeCaptureWaitsForDiskSpace`, `TestDeletionOnAFullDiskInvalidatesItsFeeds`. A quarter of the seeds of the model tests of `internal/kv/mvcc` spill every batch.
+
+**Measured** on three processes with `GOMEMLIMIT=512MiB` and a cache of 64 MiB, as the highest resident memory of a node:
+
+| Load | While loading | From the update on |
+| --- | --- | --- |
+| 400,000 rows of 10 KB, with a slot | 629 MiB | 567 MiB |
+| 2,000 rows of 8 MB | 671 MiB | 583 MiB |
+
+Two clusters were left in the restart loop by 0.4.0, one by each original load. With the new binary both started and had every row, and the slot had each of its 40,000 changes once.
