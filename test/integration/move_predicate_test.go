@@ -80,7 +80,10 @@ func scanWard(t *testing.T, scanner *pgx.Conn, ward int) *pgx.Conn {
 
 func waitUntilDoctorsHaveMoved(t *testing.T, connection *pgx.Conn, target int) {
 	const isMoved = "SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'doctors'"
-	for !servertest.QueryValue[bool](t, connection, isMoved, target) {
+	for deadline := time.Now().Add(time.Minute); !servertest.QueryValue[bool](t, connection, isMoved, target); {
+		if time.Now().After(deadline) {
+			t.Fatalf("the table has not moved to group %d within a minute", target)
+		}
 		time.Sleep(10 * time.Millisecond)
 	}
 }
