@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -39,7 +42,7 @@ func (u Usage) NeedsAlert() bool { return u.RetainedBytes > u.QuotaBytes/2 }
 // ListUsages returns the last measurement of this node. The caller must not change it.
 func (s *Service) ListUsages() []Usage { return *s.usages.Load() }
 
-// Run measures the feeds and invalidates those past their quota, until ctx ends. That needs a global commit, without
+// Run measures the feeds and invalidates those past their quota or behind a recovery, until ctx ends. That needs a global commit, without
 // which no region commits for long (S13).
 func (s *Service) Run(ctx context.Context) {
 	for ctxtime.WaitForTick(ctx, quotaCheckInterval) == nil {
@@ -76,9 +79,36 @@ func (s *Service) enforceQuotas(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.invalidateRecoveredFeeds(ctx, feeds); err != nil {
+		return err
+	}
 	// Without the schema, the logs merely keep more than the feeds need.
 	if indexes, err := s.ListSecondaryIndexes(ctx); err == nil {
 		s.Host.SetSecondaryIndexes(indexes)
+	}
+	return nil
+}
+
+// invalidateRecoveredFeeds invalidates those of feeds whose next stream would find a gap. Only the global voters do so,
+// because the commits of all nodes would conflict.
+func (s *Service) invalidateRecoveredFeeds(ctx context.Context, feeds []*Feed) error {
+	view := s.Host.GetTopology()
+	if !slices.Contains(view.Groups[clusterid.GlobalGroup].Voters, s.Host.Node) {
+		return nil
+	}
+	for _, observed := range feeds {
+		homes := changelog.NewHomeSet(observed.Homes)
+		for _, group := range view.Groups {
+			if observed.InvalidReason != "" || !homes.Contains(group.Partition.Home) {
+				continue
+			}
+			if gap, isGap := errors.AsType[*GapError](checkNotRecovered(view, group, observed.Confirmed)); isGap {
+				if err := s.Invalidate(ctx, observed, gap.Reason); err != nil {
+					return err
+				}
+				break
+			}
+		}
 	}
 	return nil
 }

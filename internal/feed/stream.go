@@ -132,7 +132,7 @@ func (s *Stream) findEnd() (changelog.Position, error) {
 		if !s.filter.Homes.Contains(home) && (home != clusterid.GlobalHome || s.filter.SharedIndex == 0) {
 			continue
 		}
-		if err := s.checkNotRecovered(view, group); err != nil {
+		if err := checkNotRecovered(view, group, s.position.GetResolved()); err != nil {
 			return end, err
 		}
 		// A group retires only once every feed has confirmed its last change.
@@ -152,9 +152,10 @@ func (s *Stream) findEnd() (changelog.Position, error) {
 	return end, nil
 }
 
-func (s *Stream) checkNotRecovered(view *topology.Topology, group *topology.Group) error {
+// checkNotRecovered returns a *GapError if a recovery has taken away changes of group above resolved.
+func checkNotRecovered(view *topology.Topology, group *topology.Group, resolved hlc.Timestamp) error {
 	if group.ID == clusterid.GlobalGroup || !view.IsFenced(group.ID) ||
-		len(group.Voters) == 0 && s.position.GetResolved() >= view.GetFence(group.ID).Time {
+		len(group.Voters) == 0 && resolved >= view.GetFence(group.ID).Time {
 		return nil
 	}
 	return &GapError{fmt.Sprintf("group %d of region %s was recovered before its changes were read",

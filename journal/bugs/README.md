@@ -489,3 +489,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A table above 6 GB could not move in](initial-copy-exceeds-transaction.md) | The initial copy commits in parts |
 | [Notifications of one node left the order of their commits](notifications-leave-commit-order.md) | Overlapping commits are published by timestamp |
 | [An orderly restart disconnected a distant listener](restart-disconnects-listener.md) | A stopping node waits while its followers poll |
+| [An unread slot showed `reserved` after a recovery had taken its changes](unread-slot-outlives-recovery.md) | The check of the quotas invalidates it |
