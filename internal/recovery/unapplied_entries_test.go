@@ -1,8 +1,14 @@
 package recovery_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -19,4 +25,33 @@ func TestS20RecoveryKeepsACommitThatOnlyAnUnappliedLogHas(t *testing.T) {
 		requireOutput(t, cluster, 1, acceptPartial("eu-west"), "notes +the voter on node 8")
 		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM notes")
 	})
+}
+
+// The leader appends a commit alone. Its successor aborts the transaction, and is lost before a survivor hears of it.
+func TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted(t *testing.T) {
+	for replicaCount, options := range []servertest.RecoverOptions{acceptPartial("eu-west"), acceptLoss("eu-west")} {
+		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+			runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+				connection := cluster.Connect(1)
+				servertest.Execute(t, connection, fmt.Sprintf(
+					"CREATE TABLE notes (id int PRIMARY KEY, version int) WITH (home_region = 'eu-west', read_replicas = %d)", replicaCount))
+				servertest.Execute(t, connection, "INSERT INTO notes VALUES (1, 0)")
+				time.Sleep(5 * time.Second)
+				leader := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges")
+				followers := slices.DeleteFunc(cluster.ListNodes("eu-west"), func(node clusterid.NodeID) bool { return node == leader })
+				writer := cluster.Connect(followers[0])
+				servertest.Execute(t, writer, "BEGIN; SELECT * FROM notes WHERE id = 1 FOR UPDATE; UPDATE notes SET version = 1 WHERE id = 1")
+				setBlocked(cluster, cluster.ListNodes("eu-west"), cluster.ListNodes("us-east", "us-west"), true)
+				for _, follower := range followers {
+					cluster.Network.SetBlocked(servertest.GetHost(leader), servertest.GetHost(follower), true)
+				}
+				time.AfterFunc(20*time.Millisecond, func() { cluster.Isolate(leader) })
+				expectRefusal(t, writer, "COMMIT", pgerrcode.SerializationFailure)
+				killBeforeHeal(cluster, followers...)
+				wipeAndRestart(t, cluster, followers...)
+				requireOutput(t, cluster, 1, options, "Recovered")
+				expectTrue(t, cluster.Connect(1), "SELECT version = 0 FROM notes")
+			})
+		})
+	}
 }

@@ -138,11 +138,17 @@ func (m *Manager) ApplyWholeLog(id clusterid.GroupID) error {
 	if err != nil {
 		return err
 	}
-	if log := m.unstartedLogs[id]; log != nil {
+	if log := m.unstartedLogs[id]; log != nil && (g.isGlobal() || !g.hasLedThroughEnd(log)) {
 		g.appendFromLog(log, log.getLastIndex())
 	}
 	m.dispatchAndUnlock(applyInBackground)
 	return nil
+}
+
+// hasLedThroughEnd reports whether this process led the last term of log, and committed an entry of it. No leader through
+// that term has then acknowledged the uncommitted entries, and an unknown later one may have reported them as aborted.
+func (g *Group) hasLedThroughEnd(log *raftLog) bool {
+	return g.ledTerm == log.getEnd().term && g.committedTerm == g.ledTerm
 }
 
 // StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its entry cache, with this

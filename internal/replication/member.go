@@ -287,6 +287,7 @@ func (m *member) observeRole() {
 	g.observeLeader(getNode(status.Lead), status.Term)
 	if isLeader && m.leadership == nil {
 		g.logger.Info("elected leader", "term", status.Term)
+		g.ledTerm = status.Term
 		m.startLeadership(status.Term)
 	}
 }

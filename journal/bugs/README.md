@@ -490,3 +490,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Notifications of one node left the order of their commits](notifications-leave-commit-order.md) | Overlapping commits are published by timestamp |
 | [An orderly restart disconnected a distant listener](restart-disconnects-listener.md) | A stopping node waits while its followers poll |
 | [An unread slot showed `reserved` after a recovery had taken its changes](unread-slot-outlives-recovery.md) | The check of the quotas invalidates it |
+| [A recovery committed a transaction that had failed with `40001`](recovery-commits-refused-transaction.md) | A surviving leader applies only what it has committed. Open after its restart |
