@@ -37,7 +37,7 @@ func compareReplication(t *testing.T, name, publisherURL, subscriberURL string) 
 	const transactionCount, comparisonInterval = 30, 10
 	for seed := *firstReplicationSeed; seed < *firstReplicationSeed+*replicationSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			w := newReplicationWorkload(t, seed)
+			w := newReplicationWorkload(t, seed, subscriberURL == postgresURL)
 			w.reference = w.startPair(fmt.Sprint(name, "_reference_", seed), postgresURL, postgresURL)
 			w.tested = w.startPair(fmt.Sprint(name, "_", seed), publisherURL, subscriberURL)
 			for number := 1; number <= transactionCount; number++ {
@@ -76,6 +76,8 @@ type replicationWorkload struct {
 	operations        string
 	tables            []*replicatedTable
 	reference, tested replicationPair
+	// allowsMissingRows is set if the subscriber ignores a change of a row that it lacks. regionsql stops at one.
+	allowsMissingRows bool
 	// largeRowCount is the size of the workload's large insertions.
 	largeRowCount int
 	// rowCount numbers the rows in their column origin. A key is a multiple of keyStride plus that number.
@@ -91,10 +93,13 @@ var (
 
 func chooseOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func newReplicationWorkload(t *testing.T, seed uint64) *replicationWorkload {
+func newReplicationWorkload(t *testing.T, seed uint64, allowsMissingRows bool) *replicationWorkload {
 	random := rand.New(rand.NewPCG(seed, 0))
 	operations := []string{"insert, update, delete, truncate", "insert, update", "insert, update, delete", "insert", "update, delete, truncate", "insert, delete"}
-	w := &replicationWorkload{t: t, random: random, operations: operations[seed%uint64(len(operations))], largeRowCount: 300, tables: []*replicatedTable{
+	if !allowsMissingRows {
+		operations = operations[:4]
+	}
+	w := &replicationWorkload{t: t, random: random, allowsMissingRows: allowsMissingRows, operations: operations[seed%uint64(len(operations))], largeRowCount: 300, tables: []*replicatedTable{
 		{name: "parents", hasKey: true, hasUniqueCode: true}, {name: "children", hasKey: true, hasUniqueCode: true}, {name: "events"},
 		{name: "ranges", hasKey: true, partitions: []string{"ranges_negative", "ranges_positive"}},
 	}}
@@ -168,7 +173,7 @@ func (w *replicationWorkload) startPair(name, publisherURL, subscriberURL string
 	var members []string
 	for _, table := range w.tables {
 		servertest.Execute(t, pair.publisher, defineTable(table, false, pair.hasRegions))
-		servertest.Execute(t, pair.subscriber, defineTable(table, true, false))
+		servertest.Execute(t, pair.subscriber, defineTable(table, true, subscriberURL == clusterURL))
 		for _, partition := range table.partitions {
 			members = append(members, partition+table.filter)
 		}
@@ -297,7 +302,9 @@ func (w *replicationWorkload) changeSchema(table *replicatedTable) {
 		w.execute("ALTER PUBLICATION changes DROP TABLE %s", partition)
 		w.execute("DELETE FROM %s WHERE id = %d", table.name, w.chooseID(table.name))
 		w.execute("UPDATE %s SET counter = counter + 100 WHERE id = %d", table.name, w.chooseID(table.name))
-		w.insertRows(table)
+		if w.allowsMissingRows {
+			w.insertRows(table)
+		}
 		w.execute("ALTER PUBLICATION changes ADD TABLE %s%s", partition, table.filter)
 	case 6:
 		w.execute("TRUNCATE %s CASCADE", chooseOne(w.random, table.name, partition))
@@ -313,7 +320,9 @@ func (w *replicationWorkload) changeSchema(table *replicatedTable) {
 func (w *replicationWorkload) readSubscriber(pair replicationPair, marker int) (rows []string) {
 	servertest.WaitUntil(w.t, 2*time.Minute, func() error {
 		if !servertest.QueryValue[bool](w.t, pair.subscriber, "SELECT subenabled FROM pg_subscription WHERE subname = $1", pair.name) {
-			w.t.Fatalf("subscription %s has stopped at an error", pair.name)
+			var message string // PostgreSQL has it only in its log.
+			_ = pair.subscriber.QueryRow(w.t.Context(), "SELECT last_error FROM regionsql.jobs WHERE description = $1", "subscription "+pair.name).Scan(&message)
+			w.t.Fatalf("subscription %s has stopped at an error: %s", pair.name, message)
 		} else if !servertest.QueryValue[bool](w.t, pair.subscriber, "SELECT EXISTS (SELECT FROM markers WHERE number = $1)", marker) {
 			return fmt.Errorf("subscription %s lacks marker %d", pair.name, marker)
 		}

@@ -159,7 +159,7 @@ func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 			column.Name, b.table.Name)
 	}
 	column.Default = ""
-	if node == nil || node.GetAConst().GetIsnull() && !column.Type.IsDomain() { // NULL overrides a domain's default.
+	if node == nil || b.isAbsentDefault(node) || node.GetAConst().GetIsnull() && !column.Type.IsDomain() { // NULL overrides a domain's default.
 		return
 	}
 	if len(parse.ListNodes[*pg_query.ColumnRef](node)) > 0 {

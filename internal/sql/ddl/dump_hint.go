@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"strings"
+
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
@@ -15,6 +17,12 @@ func (s *statement) getSourceFrom(location int32) string {
 		return ""
 	}
 	return s.Environment.Source[location:]
+}
+
+// isAbsentDefault reports whether node, the default of a column, is only for PostgreSQL.
+func (s *statement) isAbsentDefault(node *pg_query.Node) bool {
+	literal := node.GetAConst()
+	return literal.GetSval() != nil && strings.HasPrefix(s.getSourceFrom(literal.Location), schema.FormatAbsentDefaultHint(literal.GetSval().Sval))
 }
 
 // readLocalityHint returns the storage parameters that the options of ALTER COLUMN ... SET carry.

@@ -37,7 +37,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 	run.attach(n.getBatch(s))
 	run.applyDurability()
 	run.resetRows()
-	run.readsAhead = !n.group.runsStatements && !n.group.hasTriggers && !(step.InputWrites && n.hasOrderedEvents())
+	run.readsAhead = !n.group.callsRoutines && !n.hasInterveningTrigger(s) && !(step.InputWrites && n.hasOrderedEvents())
 	if n.source == nil {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 func (n *insertion) Advance(s *exec.State, emit func() error) (rowCount int64, isDone bool, err error) {
 	run := n.getRun(s)
 	before := run.writtenCount
-	if n.conflict != nil || n.searchesParentsInBatches() {
+	if n.conflict != nil || n.searchesParentsInBatches(s) {
 		isDone, err = n.advanceInBatches(run, emit)
 	} else {
 		var origins keyOrigins
@@ -136,7 +136,7 @@ func (n *insertion) advanceInBatches(run *insertRun, emit func() error) (isDone 
 
 // proposeRows replaces run.proposed with the next rows. Those of an upsert are complete.
 func (n *insertion) proposeRows(run *insertRun) error {
-	proposed, searchesParents := &run.proposed, n.searchesParentsInBatches()
+	proposed, searchesParents := &run.proposed, n.searchesParentsInBatches(run.state)
 	if n.conflict != nil && run.position > 0 {
 		if err := run.flush(); err != nil {
 			return err
@@ -171,7 +171,7 @@ func (n *insertion) proposeRow(run *insertRun, change rowChange) error {
 			return err
 		}
 	}
-	if !n.searchesParentsInBatches() {
+	if !n.searchesParentsInBatches(run.state) {
 		if err := completeProposedRow(run.batch, change.newRow, &change.origins); err != nil {
 			return err
 		}

@@ -92,7 +92,7 @@ func (l *Loader) Add(values []types.Value) error {
 			return nil
 		})
 		run.rowCount++
-	case !n.searchesParentsInBatches():
+	case !n.searchesParentsInBatches(run.state):
 		err = run.write(rowChange{newRow: run.newRow, origins: origins, triggers: n.triggers})
 		if run.isRowSkipped { // Each row of the input has a number.
 			run.rowCount++
@@ -128,7 +128,7 @@ func (l *Loader) writeProposedRows() error {
 	err := run.parentRegion.fillKnownRegions(run.state, rows)
 	for i := 0; i < len(rows.origins) && err == nil; i++ {
 		l.rowNumber = run.rowCount + 1
-		err = run.write(rowChange{newRow: rows.getRow(i), origins: rows.origins[i]})
+		err = run.write(rowChange{newRow: rows.getRow(i), origins: rows.origins[i], triggers: l.insertion.triggers})
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 // markObservableOrders runs after each mutation is compiled.
 func (g *writerGroup) markObservableOrders(scope *plan.Scope) {
 	g.runsStatements = scope.GetCallEffects().HasAny(builtin.RunsStatements)
+	g.callsRoutines = scope.GetExpressionEffects().HasAny(builtin.RunsStatements)
 	isChanged := map[schema.OID]bool{}
 	for _, parent := range g.writers {
 		for _, r := range parent.references {

@@ -45,3 +45,32 @@ func TestChildrenShareTheSearchForParents(t *testing.T) {
 		}
 	})
 }
+
+func TestAfterTriggerKeepsTheSharedSearchForParents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, maxGetCount = 1000, 20
+		store, connection := openDatabase(t, fmt.Sprintf(`
+			CREATE TABLE orders (id int PRIMARY KEY, region text) WITH (%[1]s);
+			CREATE TABLE notes (id int REFERENCES orders, region text) WITH (%[1]s, region_from = 'id');
+			INSERT INTO orders SELECT n, (ARRAY['us-east', 'eu-west'])[1 + n %% 2] FROM generate_series(1, %d) n;
+			CREATE TABLE audit (id int, region text);
+			CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit SELECT NEW.*; RETURN NULL; END';
+			CREATE TRIGGER record AFTER INSERT ON notes FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION record();
+			CREATE TRIGGER inactive BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION record();
+			ALTER TABLE notes ENABLE REPLICA TRIGGER inactive`, "locality = 'regional_by_row', region_column = 'region'", rowCount))
+		var input strings.Builder
+		for i := range rowCount {
+			fmt.Fprintln(&input, i+1)
+		}
+		store.Gets.Store(0)
+		_, insertError := connection.Exec(t.Context(), "INSERT INTO notes SELECT id FROM orders")
+		_, copyError := connection.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()), "COPY notes (id) FROM STDIN")
+		if err := errors.Join(insertError, copyError); err != nil || store.Gets.Load() > maxGetCount {
+			t.Errorf("error %v after %d calls of Get, expected at most %d", err, store.Gets.Load(), maxGetCount)
+		}
+		var auditCount int
+		if err := connection.QueryRow(t.Context(), "SELECT count(*) FROM audit WHERE region = 'eu-west'").Scan(&auditCount); auditCount != 2 {
+			t.Errorf("the trigger has recorded %d rows, with error %v, expected 2", auditCount, err)
+		}
+	})
+}

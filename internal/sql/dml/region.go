@@ -140,8 +140,15 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 
 // searchesParentsInBatches reports whether new rows share one search for their parents. They do not if one may be
 // the parent of the next, or if a trigger may change their parents.
-func (w *writer) searchesParentsInBatches() bool {
-	return w.parentRegion != nil && w.parentRegion.Parent != w.table.OID && !w.group.hasTriggers
+func (n *insertion) searchesParentsInBatches(s *exec.State) bool {
+	return n.parentRegion != nil && n.parentRegion.Parent != n.table.OID && !n.hasInterveningTrigger(s)
+}
+
+// hasInterveningTrigger reports whether a trigger may fire between the rows of n. AFTER triggers follow all of them.
+// An upsert counts each trigger.
+func (n *insertion) hasInterveningTrigger(s *exec.State) bool {
+	isActive := func(t *schema.Trigger) bool { return t.IsActive(s.IsReplica) }
+	return n.group.hasTriggers && (n.conflict != nil || slices.ContainsFunc(n.group.beforeTriggers, isActive))
 }
 
 // fillKnownRegions sets the omitted region of each of rows whose parent exists. It leaves the others to fillRegion.

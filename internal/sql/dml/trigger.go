@@ -93,6 +93,9 @@ func (w *writer) compileTriggers(scope *plan.Scope, event schema.Privileges, ord
 func (set *triggerSet) addTrigger(scope *plan.Scope, definition *schema.Trigger) (err error) {
 	t, w := &trigger{Trigger: definition, set: set}, set.writer
 	t.fire, w.group.hasTriggers = scope.LinkTrigger(w.table, definition, set.rowType), true
+	if t.IsBefore {
+		w.group.beforeTriggers = append(w.group.beforeTriggers, definition)
+	}
 	if t.Condition != "" {
 		scope = scope.NewSibling()
 		t.oldSlot, t.newSlot = scope.AddTriggerRows(w.table)

@@ -53,6 +53,9 @@ type writerGroup struct {
 	// runsStatements is set if a trigger or a function of the mutations may run nested statements.
 	runsStatements bool
 	hasTriggers    bool
+	// callsRoutines is runsStatements without the functions of triggers.
+	callsRoutines  bool
+	beforeTriggers []*schema.Trigger
 }
 
 func getWriterGroup(scope *plan.Scope) *writerGroup {

@@ -131,6 +131,22 @@ func (s snapshot) inlineGatewayRegion(expression string) string {
 	return parse.ReplaceGatewayRegionCalls(expression, constant)
 }
 
+// getAttributeDefault is getDefaultExpression for pg_attrdef. PostgreSQL has no region_from, so a dump gives a default to a
+// column that only that parameter fills.
+func (s snapshot) getAttributeDefault(table *schema.Table, column schema.Column) string {
+	key := schema.FindRegionKey(table.ForeignKeys)
+	if key == nil || key.SharedRegion.Column != column.ID || s.Catalog.GetEffectiveDefault(&column) != "" {
+		return getDefaultExpression(column)
+	}
+	switch s.getLocalityForm() {
+	case hintForm:
+		return schema.FormatAbsentDefaultHint(s.session.GatewayRegion())
+	case omittedForm:
+		return "gateway_region()"
+	}
+	return ""
+}
+
 // formatQuotedBody returns pg_proc.prosrc. Only a hint is inlined, since a constant could not be restored.
 func (s snapshot) formatQuotedBody(r *schema.Routine) string {
 	if r.BodyForm != schema.StringBody {

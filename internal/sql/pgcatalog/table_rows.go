@@ -95,7 +95,7 @@ func addAttributes(s *rowSet) {
 				continue
 			}
 			addAttribute(table.OID, int(column.ID), column.Name, column.Type).set("attnotnull", column.NotNull,
-				"atthasdef", getDefaultExpression(*column) != "", "attidentity", column.Identity,
+				"atthasdef", s.getAttributeDefault(table, *column) != "", "attidentity", column.Identity,
 				"attcollation", getColumnCollation(column),
 				"attgenerated", chooseValue(column.Generated != "", "s", ""), "attoptions", options,
 				"attislocal", table.PartitionBound == nil, "attinhcount", chooseValue(table.PartitionBound == nil, 0, 1))
@@ -114,7 +114,7 @@ func (s snapshot) visitColumnDefaults(
 	oid := schema.FirstUserOID
 	for _, table := range s.listTables() {
 		for _, column := range listVisibleColumns(table) {
-			if expression := getDefaultExpression(column); expression != "" {
+			if expression := s.getAttributeDefault(table, column); expression != "" {
 				visit(oid, table, column.ID, expression)
 				oid++
 			}

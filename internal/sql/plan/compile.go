@@ -21,6 +21,7 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
@@ -119,7 +120,9 @@ type VirtualTable struct {
 
 // compiler is the state that all scopes of one statement share.
 type compiler struct {
-	statement *exec.Statement
+	// expressionEffects is exec.Statement.CallEffects without the functions of triggers.
+	expressionEffects builtin.Effects
+	statement         *exec.Statement
 	// environment is that of the outermost scope.
 	environment *Environment
 	nesting     nesting

@@ -68,6 +68,7 @@ func (s *Scope) selectFunction(call *pg_query.FuncCall) (*builtin.Function, []ex
 
 func (s *Scope) recordCall(function *builtin.Function) {
 	s.statement.CallEffects |= function.GetEffects()
+	s.expressionEffects |= function.GetEffects()
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
 		s.statement.HasVolatileCalls = true

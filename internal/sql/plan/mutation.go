@@ -88,6 +88,9 @@ func (s *Scope) GetMutationState() *any { return &s.mutationState }
 // GetCallEffects returns the effects of all that has been compiled so far.
 func (s *Scope) GetCallEffects() builtin.Effects { return s.statement.CallEffects }
 
+// GetExpressionEffects is GetCallEffects without the functions of triggers.
+func (s *Scope) GetExpressionEffects() builtin.Effects { return s.expressionEffects }
+
 // ResolveTable returns the stored relation name, and records that the statement needs privilege on it.
 func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema.Table, error) {
 	return catchError(func() *schema.Table {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/types"
 )
 
 // A dump must restore into PostgreSQL too, so it carries what only regionsql understands in hints:
@@ -17,6 +18,11 @@ const (
 	localityHintPrefix = "n_distinct=0 /*+ table_parameters("
 	localityHintSuffix = ") */"
 )
+
+// FormatAbsentDefaultHint returns a default that PostgreSQL restores as the constant region, and that regionsql ignores.
+func FormatAbsentDefaultHint(region string) string {
+	return types.QuoteLiteral(region) + " /*+ no_default */"
+}
 
 // FormatLocalityHint returns a column option that carries the storage parameters of the column's table.
 func FormatLocalityHint(parameters []Parameter) string {

@@ -2,6 +2,8 @@ package subscription_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -171,5 +173,41 @@ func TestTableWithoutColumns(t *testing.T) {
 		f.waitUntilApplied()
 		f.applyTogether("INSERT INTO t SELECT FROM generate_series(1, 2)", "DELETE FROM t WHERE ctid = (SELECT ctid FROM t LIMIT 1)")
 		f.checkRows("t", "(7) (7) (7)")
+	})
+}
+
+// Each node takes the region of its parent, so the changes also form chains and cycles.
+func TestRandomChangesKeepChildrenWithTheirParents(t *testing.T) {
+	runWithFixture(t, threeRegions, func(f *fixture) {
+		const byRow = " WITH (locality = 'regional_by_row', region_column = 'region'"
+		f.execute(f.publisher, `CREATE TABLE roots (id int PRIMARY KEY, region text); CREATE TABLE items (id int PRIMARY KEY, parent int);
+			CREATE TABLE leaves (id int PRIMARY KEY, parent int); CREATE TABLE nodes (id int PRIMARY KEY, parent int)`)
+		f.execute(f.subscriber, "CREATE TABLE roots (id int PRIMARY KEY, region text)"+byRow+")")
+		relations := [][2]string{{"items", "roots"}, {"leaves", "items"}, {"nodes", "nodes"}}
+		for _, relation := range relations {
+			f.execute(f.subscriber, fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, parent int REFERENCES %s,
+				region text DEFAULT (ARRAY['%s'])[1 + floor(random() * 3)])%s, region_from = 'parent')`,
+				relation[0], relation[1], strings.Join(f.cluster.Regions, "', '"), byRow))
+		}
+		f.execute(f.subscriber, createSubscription+withoutCopy)
+		random := rand.New(rand.NewPCG(1, 0))
+		for range 12 {
+			var statements []string
+			for range 25 {
+				table, column, value := "roots", "region", "'"+f.cluster.Regions[random.IntN(3)]+"'"
+				if choice := random.IntN(4); choice < len(relations) {
+					table, column, value = relations[choice][0], "parent", fmt.Sprint(random.IntN(6))
+				}
+				upsert := "INSERT INTO %[1]s VALUES (%[2]d, %[4]s) ON CONFLICT (id) DO UPDATE SET %[3]s = %[4]s"
+				formats := []string{upsert, upsert, upsert, "DELETE FROM %[1]s WHERE id = %[2]d",
+					"UPDATE %[1]s SET id = (id + 1) %% 6 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM %[1]s WHERE id = (%[2]d + 1) %% 6)"}
+				statements = append(statements, fmt.Sprintf(formats[random.IntN(len(formats))], table, random.IntN(6), column, value))
+			}
+			f.applyTogether(statements...)
+			for _, relation := range relations {
+				f.waitUntilApplied("roots", "(SELECT id, parent FROM "+relation[0]+")")
+				f.checkRows(fmt.Sprintf("(SELECT c.* FROM %s c JOIN %s p ON p.id + 0 = c.parent + 0 WHERE p.region <> c.region)", relation[0], relation[1]), "")
+			}
+		}
 	})
 }
