@@ -112,9 +112,15 @@ func ReadPayload(ctx context.Context, txn kv.Txn, id int64, payload proto.Messag
 	return true, proto.Unmarshal(record.Payload, payload)
 }
 
+// ListActiveRecords returns the jobs that txn sees as active.
+func ListActiveRecords(ctx context.Context, txn kv.Txn) ([]*jobspb.Record, error) {
+	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
+	return records, err
+}
+
 // IsKindActive reports whether txn sees an active job of kind.
 func IsKindActive(ctx context.Context, txn kv.Txn, kind string) (bool, error) {
-	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
+	records, err := ListActiveRecords(ctx, txn)
 	return slices.ContainsFunc(records, func(record *jobspb.Record) bool { return record.Kind == kind }), err
 }
 
@@ -131,7 +137,7 @@ func Fail(ctx context.Context, txn kv.Txn, id int64, cause error) error {
 
 // RollBackKind begins the rollback, with cause, of each running or paused job of kind whose payload isAffected accepts.
 func RollBackKind(ctx context.Context, txn kv.Txn, kind string, isAffected func(payload []byte) bool, cause error) error {
-	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
+	records, err := ListActiveRecords(ctx, txn)
 	for _, record := range records {
 		if err == nil && record.Kind == kind && record.State != jobspb.State_ROLLING_BACK && isAffected(record.Payload) {
 			err = beginRollback(txn, record, cause)

@@ -24,6 +24,8 @@ const (
 	storeDirectory   = "store"
 	logDirectory     = "wal"
 	witnessDirectory = "witness"
+	// sealingKeysFile is a backup.KeyFile: a sequence of keys of 32 bytes.
+	sealingKeysFile = "sealing-keys"
 	// quarantineDirectory holds the last store that was found corrupt.
 	quarantineDirectory = "store.corrupt"
 )

@@ -274,6 +274,7 @@ func (n *instance) openSQL(self *identity, l *layers, notifications notify.Confi
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health, Dial: n.ClientNetwork.Dial, MeasureBusyTime: n.MeasureBusyTime,
 		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs, Feeds: l.feeds, Notifications: notifications,
+		KeyFile:   n.openKeyFile(),
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {

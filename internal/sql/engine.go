@@ -85,6 +85,7 @@ type Config struct {
 	// ClusterID identifies the cluster in its backups.
 	ClusterID string
 	Recover   RecoveryHandler
+	KeyFile   backup.KeyFile
 	// ScanStored returns the newest rows of a global span that this node has, however old.
 	ScanStored func(kvkey.Span) ([]kv.Pair, error)
 	// GetGlobalFenceTime is table.Sequences.GetGlobalFenceTime.
@@ -150,8 +151,10 @@ func NewEngine(config Config) *Engine {
 	e.backups = &backup.Service{
 		Store: config.Store, Jobs: config.Jobs, Catalogs: &e.node.Catalogs, Sequences: e.node.Sequences,
 		Feeds: config.Feeds, Version: config.Version, Cluster: config.ClusterID,
+		Keys: backup.NewKeyring(config.KeyFile, config.Transport, config.ListPeers),
 	}
 	e.backups.RegisterJobs()
+	e.background.Go(func() { e.backups.SynchronizeKeys(e.ctx) })
 	expiry.RegisterJobs(config.Jobs, &e.node, e.openOwnerSession)
 	e.enableTemporaryCleanup()
 	config.Store.SetForwardHandler(e.forwarding.Serve)

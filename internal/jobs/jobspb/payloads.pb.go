@@ -569,8 +569,11 @@ type Location struct {
 	SecretAccessKey string            `protobuf:"bytes,4,opt,name=secret_access_key,json=secretAccessKey,proto3" json:"secret_access_key,omitempty"`
 	SessionToken    string            `protobuf:"bytes,5,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	EncryptionKey   []byte            `protobuf:"bytes,6,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 6 on, a job's payload has the fields 3 to 6 only as sealed_secrets, an encrypted Location.
+	SealingKeyId  []byte `protobuf:"bytes,7,opt,name=sealing_key_id,json=sealingKeyId,proto3" json:"sealing_key_id,omitempty"`
+	SealedSecrets []byte `protobuf:"bytes,8,opt,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -641,6 +644,20 @@ func (x *Location) GetSessionToken() string {
 func (x *Location) GetEncryptionKey() []byte {
 	if x != nil {
 		return x.EncryptionKey
+	}
+	return nil
+}
+
+func (x *Location) GetSealingKeyId() []byte {
+	if x != nil {
+		return x.SealingKeyId
+	}
+	return nil
+}
+
+func (x *Location) GetSealedSecrets() []byte {
+	if x != nil {
+		return x.SealedSecrets
 	}
 	return nil
 }
@@ -1799,7 +1816,7 @@ const file_payloads_proto_rawDesc = "" +
 	"\x05homes\x18\x03 \x03(\rR\x05homes\"P\n" +
 	"\fRegionChange\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12(\n" +
-	"\x10was_never_opened\x18\x02 \x01(\bR\x0ewasNeverOpened\"\xc2\x02\n" +
+	"\x10was_never_opened\x18\x02 \x01(\bR\x0ewasNeverOpened\"\x8f\x03\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12I\n" +
 	"\vregion_urls\x18\x02 \x03(\v2(.regionsql.jobs.Location.RegionUrlsEntryR\n" +
@@ -1807,7 +1824,9 @@ const file_payloads_proto_rawDesc = "" +
 	"\raccess_key_id\x18\x03 \x01(\tR\vaccessKeyId\x12*\n" +
 	"\x11secret_access_key\x18\x04 \x01(\tR\x0fsecretAccessKey\x12#\n" +
 	"\rsession_token\x18\x05 \x01(\tR\fsessionToken\x12%\n" +
-	"\x0eencryption_key\x18\x06 \x01(\fR\rencryptionKey\x1a=\n" +
+	"\x0eencryption_key\x18\x06 \x01(\fR\rencryptionKey\x12$\n" +
+	"\x0esealing_key_id\x18\a \x01(\fR\fsealingKeyId\x12%\n" +
+	"\x0esealed_secrets\x18\b \x01(\fR\rsealedSecrets\x1a=\n" +
 	"\x0fRegionUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x01\n" +

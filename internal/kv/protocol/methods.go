@@ -142,6 +142,10 @@ const (
 	MethodProbeJob
 	// MethodGetJobError takes the ID of a job, and returns its unredacted jobspb.Error, or nothing.
 	MethodGetJobError
+	// MethodStoreSealingKey takes a key that seals the secrets of a job. It is sent from cluster version 6 on.
+	MethodStoreSealingKey
+	// MethodFetchSealingKey takes the ID of such a key, and returns the key or nothing.
+	MethodFetchSealingKey
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

@@ -66,7 +66,7 @@ type archiver struct {
 func (s *Service) runArchive(ctx context.Context, job *jobs.Execution) error {
 	a := &archiver{Service: s, job: job, payload: new(jobspb.Archive)}
 	pgerror.Raise(job.DecodePayload(a.payload))
-	a.location = pgerror.Must(openLocation(a.payload.Location))
+	a.location = pgerror.Must(s.openSealedLocation(ctx, a.payload.Location))
 	if a.payload.ChainStart == 0 {
 		return a.createFeed(ctx)
 	}
@@ -301,7 +301,7 @@ func (s *Service) serveArchiveCall(ctx context.Context, work *jobs.Work, request
 	l, err := jobs.LoadSharedState(ctx, work, func() (*location, error) {
 		payload := new(jobspb.Archive)
 		pgerror.Raise(work.DecodePayload(payload))
-		return openLocation(payload.Location)
+		return s.openSealedLocation(ctx, payload.Location)
 	})
 	if err != nil {
 		return err

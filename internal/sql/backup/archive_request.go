@@ -94,7 +94,7 @@ func (s *Service) openActiveArchive(ctx context.Context) (*location, error) {
 	} else if !isActive {
 		return nil, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the cluster has no active archive")
 	}
-	return openLocation(payload.Location)
+	return s.openSealedLocation(ctx, payload.Location)
 }
 
 func getArchivedThrough(index *jobspb.ArchiveIndex) hlc.Timestamp {

@@ -77,7 +77,7 @@ func (s *Service) backUp(ctx context.Context, request *jobspb.BackupRequest, l *
 func (s *Service) runBackup(ctx context.Context, job *jobs.Execution) error {
 	var payload jobspb.Backup
 	pgerror.Raise(job.DecodePayload(&payload))
-	l := pgerror.Must(openLocation(payload.Location)).enterDirectory(payload.BaseDirectory)
+	l := pgerror.Must(s.openSealedLocation(ctx, payload.Location)).enterDirectory(payload.BaseDirectory)
 	if job.GetSnapshot() == 0 {
 		return s.planBackup(ctx, job, &payload, l)
 	}
@@ -150,7 +150,7 @@ func (s *Service) exportSpan(ctx context.Context, work *jobs.SpanWork) error {
 	e, err := jobs.LoadSharedState(ctx, work.Work, func() (*exporter, error) {
 		var payload jobspb.Backup
 		pgerror.Raise(work.DecodePayload(&payload))
-		l := pgerror.Must(openLocation(payload.Location)).enterDirectory(payload.BaseDirectory)
+		l := pgerror.Must(s.openSealedLocation(ctx, payload.Location)).enterDirectory(payload.BaseDirectory)
 		plan, err := l.readManifest(ctx, getPlanName(payload.Id))
 		if err != nil {
 			return nil, explainUnsharedDirectory(err)

@@ -42,7 +42,10 @@ type indexSource struct {
 func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupRequest, l *location, report func(string)) (err error) {
 	payload := &jobspb.Restore{Location: request.Location, Selection: request.Selection}
 	if request.AsOf != 0 {
-		if payload.Point, err = l.findArchivePoint(ctx, request.Location, hlc.Timestamp(request.AsOf)); err != nil {
+		description, err := s.unsealLocation(ctx, request.Location)
+		if err != nil {
+			return err
+		} else if payload.Point, err = l.findArchivePoint(ctx, description, hlc.Timestamp(request.AsOf)); err != nil {
 			return err
 		}
 	}
@@ -74,7 +77,7 @@ func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupReq
 
 func (s *Service) openImporter(ctx context.Context, payload *jobspb.Restore) (i *importer, err error) {
 	i = &importer{sources: map[string]indexSource{}}
-	if i.root, err = openLocation(payload.Location); err != nil {
+	if i.root, err = s.openSealedLocation(ctx, payload.Location); err != nil {
 		return nil, err
 	}
 	i.location = i.root.enterDirectory(payload.Point.GetBaseDirectory())

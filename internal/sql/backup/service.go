@@ -25,6 +25,7 @@ type Service struct {
 	Jobs      *jobs.Registry
 	Catalogs  *schema.Cache
 	Sequences *table.Sequences
+	Keys      *Keyring
 	// Feeds is nil without a cluster, which then has no archive.
 	Feeds *feed.Service
 	// Version and Cluster are those of Origin.
@@ -63,7 +64,12 @@ func (s *Service) ServeRequest(ctx context.Context, input io.Reader, report func
 	if err != nil {
 		return err
 	}
-	switch request.Action {
+	sealed, unpin, err := s.sealLocation(ctx, request.Location)
+	if err != nil {
+		return err
+	}
+	defer unpin()
+	switch request.Location = sealed; request.Action {
 	case jobspb.BackupRequest_BACKUP:
 		return s.backUp(ctx, request, l, report)
 	case jobspb.BackupRequest_RESTORE:

@@ -1,0 +1,90 @@
+package backup_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/backup"
+	"regionsql/internal/testutil"
+)
+
+func newSecretLocation(t *testing.T) *jobspb.Location {
+	location := newLocation(t)
+	location.SecretAccessKey, location.EncryptionKey = rand.Text(), make([]byte, backup.EncryptionKeyBytes)
+	rand.Read(location.EncryptionKey)
+	return location
+}
+
+// visitDiskFiles calls visit for each file at or below path.
+func visitDiskFiles(t *testing.T, disk *vfs.MemFS, path string, visit func(path string, content []byte)) {
+	if pgerror.Must(disk.Stat(path)).IsDir() {
+		for _, name := range pgerror.Must(disk.List(path)) {
+			visitDiskFiles(t, disk, disk.PathJoin(path, name), visit)
+		}
+		return
+	}
+	file := pgerror.Must(disk.Open(path))
+	defer file.Close()
+	visit(path, pgerror.Must(io.ReadAll(file)))
+}
+
+// expectSealedSecrets requires keyCount sealing keys on each disk, and none of the secrets of location.
+func expectSealedSecrets(t *testing.T, cluster *servertest.Cluster, location *jobspb.Location, keyCount int) {
+	t.Helper()
+	for _, node := range cluster.ListNodes() {
+		disk, keyBytes := cluster.CopyDisk(node), 0
+		visitDiskFiles(t, disk, "/", func(path string, content []byte) {
+			if bytes.Contains(content, location.EncryptionKey) || bytes.Contains(content, []byte(location.SecretAccessKey)) {
+				t.Errorf("the file %s of node %d has a secret", path, node)
+			} else if disk.PathBase(path) == "sealing-keys" {
+				keyBytes = len(content)
+			}
+		})
+		if keyBytes != 32*keyCount {
+			t.Errorf("node %d has %d bytes of sealing keys, expected %d", node, keyBytes, 32*keyCount)
+		}
+	}
+}
+
+func TestSecretsOfEndedJobsAreOnNoDisk(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, target, location := servertest.Start(t, threeNodes), servertest.Start(t, singleNode), newSecretLocation(t)
+		servertest.Execute(t, source.Connect(1), createItems)
+		testutil.RequireNoError(t, backUpTo(t, source.Connect(1), location))
+		testutil.RequireNoError(t, restoreFrom(t, target.Connect(1), location, nil))
+		expectSealedSecrets(t, source, location, 1)
+		time.Sleep(2 * time.Minute)
+		expectSealedSecrets(t, source, location, 0)
+		expectSealedSecrets(t, target, location, 0)
+	})
+}
+
+func TestArchiveKeepsItsSealingKeyThroughAbsenceAndRestarts(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, location := servertest.Start(t, threeNodes), newSecretLocation(t)
+		cluster.Kill(3)
+		startArchive(t, cluster.Connect(1), location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		cluster.Restart(3)
+		time.Sleep(2 * time.Minute)
+		expectSealedSecrets(t, cluster, location, 1)
+
+		cluster.Kill(1, 2, 3)
+		cluster.Restart(1, 2, 3)
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createItems)
+		expected := captureState(t, cluster.GetStore(3))
+		stopArchive(t, connection)
+		expectRestoredState(t, threeNodes, location, expected)
+		time.Sleep(2 * time.Minute)
+		expectSealedSecrets(t, cluster, location, 0)
+	})
+}
