@@ -104,6 +104,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
+	s.executor.SetWrittenTable(load.relation)
 	s.executor.GetTableStatistics(load.relation.OID).MarkUsed()
 	if err := s.txn.UseTables(sqltxn.ListInsertLocks(s.getCatalog(), load.relation)); err != nil {
 		return completion{}, err

@@ -118,6 +118,7 @@ func (e *Engine) openApplySession(ctx context.Context, parameters map[string]str
 		return nil, err
 	}
 	s.execution.SkipsForeignKeys, s.execution.MayHaveOrphans = true, mayHaveOrphans
+	s.executor.ConfineRoutines()
 	return &applySession{newBackgroundSession(ctx, s, output)}, nil
 }
 

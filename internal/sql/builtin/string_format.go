@@ -77,6 +77,9 @@ func formatString(c *Context, argumentTypes []types.Type, arguments []Value) (Va
 	var buffer []byte
 	for rest := arguments[0].Text(); ; {
 		literal, specifier, found := strings.Cut(rest, "%")
+		if err := c.checkCancellation(); err != nil {
+			return types.Null, err
+		}
 		buffer = append(buffer, literal...)
 		if !found || len(buffer) > types.MaxValueBytes {
 			return nullUnless(!arguments[0].IsNull(), types.NewBytes(buffer)), types.CheckValueSize(len(buffer))

@@ -83,6 +83,7 @@ type Executor struct {
 	stepCount, noticeCount uint
 	// alteredRelations is the argument of ForbidWrites.
 	alteredRelations []schema.OID
+	confinement      confinement
 	latestGrant      executeGrant
 }
 

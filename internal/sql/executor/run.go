@@ -81,6 +81,9 @@ func drainCursor(cursor *exec.Cursor, sink Sink) error {
 // Start is Run for a caller that reads the rows at its own pace, and closes the cursor.
 func (x *Executor) Start(literalEnv *types.Env, compiled *exec.Statement, parameters []types.Value) (*exec.Cursor, error) {
 	x.Txn.HasAccessedTables = x.Txn.HasAccessedTables || len(compiled.Accesses) > 0
+	if x.confinement.isEnabled {
+		x.setWrittenTableOf(compiled)
+	}
 	x.Context.LiteralEnv = literalEnv
 	defer func() { x.Context.LiteralEnv = nil }()
 	return compiled.Start(&x.Context, parameters)

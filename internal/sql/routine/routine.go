@@ -163,10 +163,11 @@ func runCall(c *builtin.Context, routine *schema.Routine, resolved *builtin.Func
 	if err != nil {
 		return err
 	}
-	return p.runCall(c, run)
+	return p.runCall(c, nil, run)
 }
 
-func (p *program) runCall(c *builtin.Context, run func(*activation)) (err error) {
+// runCall takes relation only for a trigger.
+func (p *program) runCall(c *builtin.Context, relation *schema.Table, run func(*activation)) (err error) {
 	x, routine := executor.FromContext(c), p.routine
 	if x == nil {
 		return plan.ErrNoExecutor
@@ -175,6 +176,9 @@ func (p *program) runCall(c *builtin.Context, run func(*activation)) (err error)
 		defer x.Txn.StartReadOnly()()
 		defer x.SetDatabase(x.Txn.Schema.Resolver.Database)
 		x.SetDatabase(c.Catalog.(*schema.Resolver).Database)
+	}
+	if restore := x.ConfineCall(relation); restore != nil {
+		defer restore()
 	}
 	a, isReused := p.activations.Get().(*activation)
 	if !isReused {

@@ -40,7 +40,7 @@ func (Linker) LinkTrigger(
 		outer := c.Transition
 		c.Transition, c.TriggerDepth = call.Transition, c.TriggerDepth+1
 		defer func() { c.Transition, c.TriggerDepth = outer, c.TriggerDepth-1 }()
-		err = p.runCall(&c.Context, func(a *activation) {
+		err = p.runCall(&c.Context, relation, func(a *activation) {
 			copy(a.variables[plpgsql.FirstParameter:], variables)
 			a.variables[newVariable].value, a.variables[oldVariable].value = call.New, call.Old
 			a.variables[operationVariable].value, a.resultType = operationNames[call.Event], rowType

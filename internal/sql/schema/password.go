@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"hash/maphash"
 	"strconv"
 	"strings"
 
@@ -22,6 +23,22 @@ const (
 
 // costlyDerivation admits one derivation of more than verifierIterations at a time.
 var costlyDerivation = make(chan struct{}, 1)
+
+// verifierQueues precede costlyDerivation, so that any number of requests for one verifier take only one turn there.
+var (
+	verifierQueues    [256]chan struct{}
+	verifierQueueSeed = maphash.MakeSeed()
+)
+
+func init() {
+	for i := range verifierQueues {
+		verifierQueues[i] = make(chan struct{}, 1)
+	}
+}
+
+func findVerifierQueue(verifier string) chan struct{} {
+	return verifierQueues[maphash.String(verifierQueueSeed, verifier)%uint64(len(verifierQueues))]
+}
 
 func deriveCredentials(password string, factors scram.KeyFactors) scram.StoredCredentials {
 	client, err := scram.SHA256.NewClient("", password, "")
@@ -43,11 +60,13 @@ func MatchesVerifier(ctx context.Context, verifier, password string) bool {
 		expected.Iters = verifierIterations
 	}
 	if expected.Iters > verifierIterations {
-		select {
-		case costlyDerivation <- struct{}{}:
-			defer func() { <-costlyDerivation }()
-		case <-ctx.Done():
-			return false
+		for _, queue := range []chan struct{}{findVerifierQueue(verifier), costlyDerivation} {
+			select {
+			case queue <- struct{}{}:
+				defer func() { <-queue }()
+			case <-ctx.Done():
+				return false
+			}
 		}
 	}
 	return hmac.Equal(deriveCredentials(password, expected.KeyFactors).StoredKey, expected.StoredKey) && ok

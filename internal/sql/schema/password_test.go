@@ -35,3 +35,21 @@ func TestPasswordCheckDoesBoundedWork(t *testing.T) {
 		t.Error("a default verifier did not match beside a costly derivation")
 	}
 }
+
+func TestRequestsForOneVerifierTakeOneTurn(t *testing.T) {
+	flooded, other := formatVerifier("secret", 2*verifierIterations), ""
+	for count := 1; other == "" || findVerifierQueue(other) == findVerifierQueue(flooded); count++ {
+		other = formatVerifier("secret", 2*verifierIterations+count)
+	}
+	findVerifierQueue(flooded) <- struct{}{} // An earlier request has the turn of flooded.
+	defer func() { <-findVerifierQueue(flooded) }()
+	ctx, cancel := context.WithCancel(t.Context())
+	isMatch := make(chan bool)
+	go func() { isMatch <- MatchesVerifier(ctx, flooded, "secret") }()
+	if !MatchesVerifier(t.Context(), other, "secret") {
+		t.Error("a verifier did not match while requests for another one waited")
+	}
+	if cancel(); <-isMatch {
+		t.Error("a second request for one verifier competed with those for others")
+	}
+}

@@ -345,7 +345,7 @@ func (t *tokenizer) scanAddress(start int) (TokenKind, int) {
 // scanPath reads a file name that continues at start with a slash, a dot or a tilde. It returns start if there is none.
 func (t *tokenizer) scanPath(start int) (end int) {
 	end = start
-	for offset := start; ; {
+	for offset := start; ; t.poll() {
 		isComponentStart := offset == start || t.text[offset-1] == '/'
 		switch first, second := t.getByte(offset), t.getByte(offset+1); {
 		case offset > start && isFileCharacter(first):

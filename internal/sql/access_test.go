@@ -1,0 +1,87 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/pgwire/pgwiretest"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+)
+
+const cancelSelf = "pg_cancel_backend(pg_backend_pid())"
+
+// Without a check for cancellation, the statement takes hours.
+func TestNestedDomainChecksNoticeACancellation(t *testing.T) {
+	t.Parallel()
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	servertest.Execute(t, connection, "CREATE DOMAIN level_0 AS int CHECK (VALUE > 0)")
+	for level := 1; level <= 20; level++ {
+		servertest.Execute(t, connection, fmt.Sprintf(`CREATE DOMAIN level_%d AS int
+			CHECK (VALUE::level_%[2]d + VALUE::level_%[2]d + VALUE::level_%[2]d + VALUE::level_%[2]d > 0)`, level, level-1))
+	}
+	_, err := connection.Exec(t.Context(), "SELECT CASE WHEN "+cancelSelf+" THEN 1 END::level_20")
+	testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
+}
+
+func TestInvertedIndexNoticesACancellationWithinARow(t *testing.T) {
+	t.Parallel()
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	servertest.Execute(t, connection, `CREATE TABLE segments (id int PRIMARY KEY, members int[]); CREATE INDEX ON segments USING gin (members);
+		CREATE TABLE source AS SELECT ARRAY(SELECT generate_series(1, 1000)) AS members; CREATE SEQUENCE attempts`)
+	_, err := connection.Exec(t.Context(), `INSERT INTO segments SELECT nextval('attempts'), members
+		FROM source, generate_series(1, 100) i WHERE i <> 2 OR `+cancelSelf)
+	testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
+	if rowCount := servertest.QueryValue[int](t, connection, "SELECT currval('attempts')"); rowCount > 2 {
+		t.Errorf("the statement wrote %d rows, expected it to end in the second", rowCount)
+	}
+}
+
+func TestImportedSnapshotHasCurrentPrivileges(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+	exporter, importer, operator := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
+	servertest.Execute(t, operator, `CREATE ROLE reader; CREATE TABLE payroll (salary int); GRANT SELECT ON payroll TO reader;
+		CREATE FUNCTION get_secret() RETURNS int RETURN 1`)
+	servertest.Execute(t, exporter, "BEGIN READ ONLY")
+	snapshot := servertest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()")
+	servertest.Execute(t, operator, "REVOKE ALL ON payroll FROM reader; REVOKE ALL ON FUNCTION get_secret FROM PUBLIC")
+	servertest.Execute(t, importer, "SET ROLE reader")
+	for _, query := range []string{"TABLE payroll", "SELECT get_secret()"} {
+		servertest.Execute(t, importer, "BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '"+snapshot+"'")
+		_, err := importer.Exec(t.Context(), query)
+		testutil.ExpectError(t, err, pgerrcode.InsufficientPrivilege)
+		servertest.Execute(t, importer, "ROLLBACK")
+	}
+}
+
+func TestReaderRunsARegionFunctionAsTheOwner(t *testing.T) {
+	t.Parallel()
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	servertest.Execute(t, connection, `CREATE ROLE tenant; CREATE SCHEMA app AUTHORIZATION tenant; SET ROLE tenant;
+		CREATE FUNCTION app.find_region(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+			$$BEGIN RETURN CASE current_user WHEN 'tenant' THEN 'us-east' ELSE 'us-west' END; END$$;
+		CREATE TABLE app.t (id int PRIMARY KEY, region text GENERATED ALWAYS AS (app.find_region(id)) STORED)
+			WITH (locality = 'regional_by_row', region_column = 'region');
+		INSERT INTO app.t VALUES (1); RESET ROLE`)
+	if rowCount := servertest.QueryValue[int](t, connection, "SELECT count(*) FROM app.t WHERE id = 1"); rowCount != 1 {
+		t.Errorf("got %d rows, expected the function to find the region of 1", rowCount)
+	}
+}
+
+func TestRowFilterRunsNoDomainCheck(t *testing.T) {
+	t.Parallel()
+	connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
+	servertest.Execute(t, connection, `CREATE TABLE t (id int PRIMARY KEY); CREATE DOMAIN event_id AS int;
+		CREATE FUNCTION fail_check(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RAISE no_data_found; END';
+		CREATE PUBLICATION early FOR TABLE t WHERE (id::event_id > 0); ALTER DOMAIN event_id ADD CHECK (fail_check(VALUE))`)
+	_, err := connection.Exec(t.Context(), "CREATE PUBLICATION late FOR TABLE t WHERE (id::event_id > 0)")
+	testutil.ExpectError(t, err, pgerrcode.FeatureNotSupported)
+	servertest.Execute(t, connection, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+	servertest.Execute(t, connection, "INSERT INTO t VALUES (1), (-1)")
+	servertest.WaitUntilTrue(t, connection, time.Minute, `SELECT count(*) = 1 FROM
+		pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'early') WHERE get_byte(data, 0) = 73`)
+}
