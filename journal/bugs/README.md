@@ -493,3 +493,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery committed a transaction that had failed with `40001`](recovery-commits-refused-transaction.md) | A surviving leader applies only what it has committed. Open after its restart |
 | [The documented ways in and out failed](documented-moves-fail.md) | The pages have the missing steps, and run as tests |
 | [Any trigger made a load look up one parent at a time](trigger-serializes-parent-lookups.md) | Only an active `BEFORE` trigger does |
+| [A feed reverted an escrow update](identical-update-reverts-escrow.md) | An update that changed no value was sent after it, with the earlier row |

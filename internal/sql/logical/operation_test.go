@@ -195,3 +195,20 @@ func TestKeyStaysInItsShardAcrossRewrites(t *testing.T) {
 		}
 	})
 }
+
+func TestS35IdenticalUpdateRevertsNoEscrowUpdate(t *testing.T) {
+	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		executeEach(t, connection, "CREATE TABLE c (id int PRIMARY KEY, n int NOT NULL, name text); CREATE PUBLICATION p FOR TABLE c",
+			"INSERT INTO c VALUES (1, 10, 'a')")
+		createTextSlot(t, connection, "s")
+		const identical, decrement = "UPDATE c SET name = 'a' WHERE id > 0;", "UPDATE c SET n = n - 1 WHERE id = 1;"
+		executeEach(t, connection, identical+decrement, identical+decrement+"DELETE FROM c WHERE id > 0", "INSERT INTO c VALUES (1, 10, 'a')",
+			decrement+identical+"UPDATE c SET n = n + 1 WHERE id = 1")
+		changes := servertest.QueryValue[string](t, connection,
+			`SELECT string_agg(substring(data FROM 'n\[integer\]:(\d+)'), ' ') FROM pg_logical_slot_get_changes('s', NULL, NULL)`)
+		if expected := "9 9 8 8 10 10"; changes != expected {
+			t.Errorf("the changes have the values %q, expected %q", changes, expected)
+		}
+	})
+}

@@ -139,7 +139,14 @@ func (t *transaction) addChange(change *feed.Change) {
 func (t *transaction) joinRecords() {
 	// net is the net change of the current key, and previous the entry of that key which waits for its new row.
 	var net, previous entry
+	// earlyNumbers are the identical updates that precede the key's other records. Its escrow updates may follow them, but
+	// are sent first, so they must repeat the row after those.
+	var earlyNumbers []uint64
 	finishEntry := func(newRow rowReference) {
+		for _, number := range earlyNumbers {
+			t.ordered.addEntry(recordedPhase, entry{key: net.key, number: number, operation: kvkey.IdenticalUpdate, oldRow: newRow, newRow: newRow})
+		}
+		earlyNumbers = earlyNumbers[:0]
 		if previous.newRow = newRow; previous.operation == 0 {
 			t.net.addChange(previous)
 		} else if previous.operation != kvkey.Backfill {
@@ -157,6 +164,8 @@ func (t *transaction) joinRecords() {
 			previous = net
 		}
 		switch {
+		case e.operation == kvkey.IdenticalUpdate && previous.operation == 0 && net.oldRow.isPresent():
+			earlyNumbers = append(earlyNumbers, e.number)
 		case e.operation == kvkey.IdenticalUpdate:
 			e.newRow = e.oldRow
 			t.ordered.addEntry(recordedPhase, e)
