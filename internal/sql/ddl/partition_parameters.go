@@ -36,11 +36,16 @@ func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
 	needsCopies := b.Context.Txn.GetClusterVersion() < clusterversion.Version6
 	previous, current := b.base.GetExpiryParameters(old), b.editor.GetExpiryParameters(parent)
-	if current != previous && b.base.GetExpiryParameters(b.table) == previous {
-		if !needsCopies {
-			current, b.table.PartitionBound.InheritsExpiry = schema.ExpiryParameters{}, true
-		}
+	bound, effective, none := b.table.PartitionBound, b.base.GetExpiryParameters(b.table), schema.ExpiryParameters{}
+	switch follows := effective == previous && (effective != none || !bound.WasExempt); {
+	case current == previous:
+	case follows && needsCopies:
 		b.table.SetExpiryParameters(current)
+	case follows:
+		b.table.SetExpiryParameters(none)
+		bound.InheritsExpiry, bound.WasExempt = true, false
+	case effective == none && !needsCopies:
+		bound.WasExempt = true
 	}
 	if needsCopies && b.editor.IsRegionDurable(parent) && !b.base.IsRegionDurable(old) {
 		b.table.SetRegionDurable()

@@ -59,6 +59,16 @@ func TestPartitionWithoutATTLStaysExemptAlsoInADump(t *testing.T) {
 	})
 }
 
+func TestExemptionOutlastsChangesOfTheAncestors(t *testing.T) {
+	runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, createVisits+`ALTER TABLE leaf RESET (ttl_column, ttl);
+			ALTER TABLE visits DETACH PARTITION nested; ALTER TABLE visits ATTACH PARTITION nested FOR VALUES IN (4, 5);
+			ALTER TABLE plain RESET (ttl_column, ttl);
+			ALTER TABLE visits RESET (ttl_column, ttl); ALTER TABLE visits SET (ttl_column = 'at', ttl = '1 day')`)
+		expectRemaining(t, connection, "1,4,6")
+	})
+}
+
 func TestPauseCoversPartitionsAndOutlastsChangesOfOwnerAndHome(t *testing.T) {
 	runOnCluster(t, threeRegions, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		const jobOfVisits = "(min(job_id)) FROM regionsql.jobs WHERE kind = 'row expiry' AND description LIKE '%visits in us-east'"

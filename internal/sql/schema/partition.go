@@ -23,6 +23,8 @@ type PartitionBound struct {
 	Values, From, To []string `json:",omitempty"`
 	// InheritsExpiry applies the ttl of Parent, unless the table has its own. It is unset after a RESET of the table's ttl.
 	InheritsExpiry bool `json:",omitempty" version:"6"`
+	// WasExempt is set if the table has had no ttl while Parent had one. A later ttl of Parent then does not apply either.
+	WasExempt bool `json:",omitempty" version:"6"`
 }
 
 // The values of a PartitionBound that are no literals.
