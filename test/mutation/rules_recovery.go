@@ -109,7 +109,7 @@ var recoveryMutations = []mutation{
 		"checker.LastColumnID+1", "0"},
 	{"kv/txn", "TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped", "kv/host/resolution.go",
 		"&& r.mayHaveRetired()", "&& false"},
-	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go", ">= newest", "== newest"},
+	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go", "fence.Time >= newest", "fence.Time == newest"},
 	{"recovery", "TestS21StepOfAnEarlierAttemptStartsNoLog", "replication/fence.go",
 		"m.topology.GetGlobalFence().Time != fenceTime", "false"},
 	{"recovery", "TestS21RestartedReplicaWithFurtherRowsIsTheSource", "recovery/source.go",
