@@ -494,3 +494,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The documented ways in and out failed](documented-moves-fail.md) | The pages have the missing steps, and run as tests |
 | [Any trigger made a load look up one parent at a time](trigger-serializes-parent-lookups.md) | Only an active `BEFORE` trigger does |
 | [A feed reverted an escrow update](identical-update-reverts-escrow.md) | An update that changed no value was sent after it, with the earlier row |
+| [Repeated updates of one row were quadratic in a bulk transaction](repeated-updates-of-a-spilled-row.md) | A lookup read every spilled entry of its key |

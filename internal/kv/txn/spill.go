@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/storage"
 )
 
@@ -23,6 +24,9 @@ type spilledWrites struct {
 	recent                      writeBuffer
 	recentStart                 int
 	recentBytes, maxRecentBytes int
+	// spilledColumns has, for some keys of recent, the columns that their entries in files change. Without it each lookup of
+	// a key that is written again and again would read all its entries.
+	spilledColumns map[string]kvrow.ColumnSet
 	// The levels of files never increase along the list.
 	files []*spillFile
 	// discarded has the positions below recentStart that were rolled back. It is sorted and disjoint.
@@ -77,6 +81,7 @@ func (s *spilledWrites) flushRecent() {
 	})
 	s.recentStart, s.recentBytes = s.getPosition(), 0
 	clear(entries)
+	s.spilledColumns = map[string]kvrow.ColumnSet{}
 	s.recent = writeBuffer{entries: entries[:0]}
 	for first := len(s.files) - mergedFileCount; first >= 0 && s.err == nil; first = len(s.files) - mergedFileCount {
 		merged := slices.Clone(s.files[first:])
@@ -114,6 +119,7 @@ func closeFiles(files []*spillFile) (err error) {
 func (s *spilledWrites) discard(position int) {
 	s.recentBytes -= s.recent.truncate(max(position-s.recentStart, 0))
 	if position < s.recentStart {
+		clear(s.spilledColumns)
 		s.discarded = append(s.discarded[:s.countDiscardedBefore(position)], positionRange{position, s.recentStart})
 	}
 }
@@ -134,6 +140,12 @@ func (s *spilledWrites) find(key []byte, position int) *bufferedWrite {
 	if !s.covered.Overlaps(point) {
 		return nil
 	}
+	recent := s.recent.find(key, max(position-s.recentStart, 0))
+	if changed, isKnown := s.spilledColumns[string(key)]; isKnown && recent != nil {
+		combined := &bufferedWrite{Write: recent.Write, previous: -1}
+		combined.Changed |= changed
+		return combined
+	}
 	var net *spilledEntry
 	for _, file := range s.files {
 		if !file.mayOverlap(point) {
@@ -143,7 +155,10 @@ func (s *spilledWrites) find(key []byte, position int) *bufferedWrite {
 			net = s.addToNetEffect(net, cursor.entry, position)
 		}
 	}
-	return combineWrites(net, s.recent.find(key, max(position-s.recentStart, 0)))
+	if recent != nil && net != nil {
+		s.spilledColumns[string(key)] = net.Changed
+	}
+	return combineWrites(net, recent)
 }
 
 // addToNetEffect returns the net effect of net, which may be nil, and entry, unless that is invisible at position.

@@ -94,3 +94,25 @@ func TestSpilledWritesOfOneKeyAreReadWithLinearAllocation(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupOfARecentKeyRereadsNoFile(t *testing.T) {
+	engine, err := storage.Open(storage.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	var buffer writeBuffer
+	write := protocol.Write{Key: kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1}, 1, 1), Changed: 1}
+	for range 1000 {
+		buffer.add(bufferedWrite{Write: write})
+	}
+	buffer.spill(engine, 1<<20)
+	defer buffer.spilled.close()
+	write.Changed = 2
+	buffer.add(bufferedWrite{Write: write})
+	var found *bufferedWrite
+	allocationCount := testing.AllocsPerRun(10, func() { found = buffer.find(write.Key, buffer.getPosition()) })
+	if found.Changed != 3 || allocationCount > 100 {
+		t.Errorf("a lookup returned the columns %b with %v allocations, expected 11 and at most 100", found.Changed, allocationCount)
+	}
+}
