@@ -110,6 +110,8 @@ var recoveryMutations = []mutation{
 	{"kv/txn", "TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped", "kv/host/resolution.go",
 		"&& r.mayHaveRetired()", "&& false"},
 	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go", "fence.Time >= newest", "fence.Time == newest"},
+	{"recovery", "TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode", "recovery/global.go",
+		"!lacksNewLog && !hasLostEntries", "!lacksNewLog || !hasLostEntries"},
 	{"recovery", "TestS21StepOfAnEarlierAttemptStartsNoLog", "replication/fence.go",
 		"m.topology.GetGlobalFence().Time != fenceTime", "false"},
 	{"recovery", "TestS21RestartedReplicaWithFurtherRowsIsTheSource", "recovery/source.go",
