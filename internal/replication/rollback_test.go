@@ -104,6 +104,28 @@ func TestS12OlderDiskIsDetectedAfterItHasRunAlone(t *testing.T) {
 	}
 }
 
+// The list of starts is too short for the observers to detect the older disk. Node 3 lacks the lost writes too.
+func TestS12OlderDiskElectsNoLeaderAfterManyRestarts(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(3)
+		older := c.copyDisk(2)
+		c.write(regionalGroup, 3, 10)
+		c.crash(1, 2)
+		c.nodes[2].disk = older
+		for range 70 {
+			c.start(2)
+			c.writeEmptyFrames(2, 20)
+			c.crash(2)
+		}
+		c.start(2, 3)
+		c.requireThroughout("nodes 2 and 3 elect no leader", 30*time.Second, func() bool {
+			return c.getStatus(2, regionalGroup).Role != RoleLeader && c.getStatus(3, regionalGroup).Role != RoleLeader
+		})
+		c.start(1)
+		c.waitForReplicas(regionalGroup, threeVoters...)
+	})
+}
+
 // Node 3 is down during the lost writes, so it accepts the older disk. Node 1 answers later.
 func TestS12VoterWaitsForTheDiskCheckOfASlowPeer(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
