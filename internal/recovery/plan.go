@@ -217,8 +217,21 @@ func (p *RegionPlan) requireReachable(view *topology.Topology, group clusterid.G
 	return nil
 }
 
+// requireReportedEntries returns an error if the reachable nodes lack entries of group that the region's frontier covers,
+// and an unreachable witness may have them. Those of other lost regions would keep each recovery waiting for the other.
+func (p *RegionPlan) requireReportedEntries(export exportState, group *topology.Group) error {
+	longest := p.nodes.findLongestSource(group)
+	end := max(longest.CompleteThrough, p.nodes.findWitnessedClosed(group.ID), export.emptyThrough[group.ID], export.createdAt[group.ID])
+	if group.ExportState != topology.Exported || end >= export.getLogged(group.ID).Frontier {
+		return nil
+	}
+	return p.requireReachable(export.view, group.ID, longest, slices.DeleteFunc(slices.Clone(group.Witnesses), func(node clusterid.NodeID) bool {
+		return slices.ContainsFunc(p.OtherRegions, func(other *RegionPlan) bool { return other.Region == export.view.Nodes[node].Region })
+	}))
+}
+
 func (s *Service) checkPreconditions(view *topology.Topology, plan *RegionPlan) error {
-	watermarks := s.Host.GetWatermarks()
+	watermarks, export := s.Host.GetWatermarks(), s.getExportState(plan.Region)
 	candidateCount := len(plan.nodes.selectNodes(func(node *nodeState) bool {
 		return view.Nodes[node.ID].Region == plan.Region && view.Nodes[node.ID].State == topology.Active
 	}))
@@ -231,6 +244,9 @@ func (s *Service) checkPreconditions(view *topology.Topology, plan *RegionPlan) 
 		isOutdated := source.Kind == NoSource || watermarks[id] > source.CompleteThrough.Add(maxCurrentCopyLag)
 		err := plan.requireReachable(view, id, source, slices.Concat(group.Standbys, group.ReadReplicas))
 		if isOutdated && err != nil {
+			return err
+		}
+		if err := plan.requireReportedEntries(export, group); err != nil {
 			return err
 		}
 		if quorumSize := len(group.Voters)/2 + 1; candidateCount < quorumSize {
