@@ -496,3 +496,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A feed reverted an escrow update](identical-update-reverts-escrow.md) | An update that changed no value was sent after it, with the earlier row |
 | [Repeated updates of one row were quadratic in a bulk transaction](repeated-updates-of-a-spilled-row.md) | A lookup read every spilled entry of its key |
 | [A recovery discarded entries that an unreachable witness had reported](recovery-ignores-reported-entries.md) | It waits for that witness |
+| [Verdicts on the suspected losses and wrong answers of 0.4.0](verdicts-on-suspicions.md) | One row for each suspicion |

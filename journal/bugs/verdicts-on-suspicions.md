@@ -1,0 +1,94 @@
+# Verdicts on the suspected losses and wrong answers of 0.4.0
+
+A model collected these from the journal's remainders and from the leads of the models that tested 0.4.0. Other models then built the interleavings, in virtual time
+unless a row says otherwise. "Not examined" means that nothing was run: the row repeats the earlier entry, and clears nothing.
+
+## Recoveries
+
+| Suspicion | Verdict | Evidence or test |
+| --- | --- | --- |
+| A surviving group commits on a lost group's answer from before the fence, so a commit is kept in part | [Fixed](query-answer-outlives-fence.md) | `TestS20SurvivorIgnoresAnAnswerFromBeforeAFence`. The variant with a paused node relies on the query's timeout, and has no test |
+| A recovery commits an aborted transaction from a surviving voter's log | [Fixed](recovery-commits-refused-transaction.md) for a leader that has not restarted. Confirmed and open otherwise | `TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted`; the expected failure `TestRecoveryFromARestartedLeaderStillGivesARefusedCommit` |
+| A recovery omits the end of a survivor's log, with an acknowledged commit, if a later leader is known | No bug: the commit lies above the printed timestamp | The other choice is the bug of the previous row. `TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut`. One attempt to lose such a commit kept it, since no survivor knew of the later leader |
+| A recovery uses a copy that lacks up to 10 s, while a current one is only unreachable | [Fixed](recovery-ignores-reported-entries.md) below the region's frontier. Later entries are the accepted loss | `TestS20OutdatedSourceIsNotUsedWhileACurrentCopyIsUnreachable` |
+| A second loss of a region just after its recovery loses old rows, if the new standbys lag | No bug if the region enforces a loss. Not examined otherwise, where the command warns | With the export stopped, the first recovery failed and deleted nothing. After the second loss all 100 rows were recovered |
+| A recovery that is begun on an excluded node makes it a member | [Fixed](excluded-node-rejoins-by-later-fence.md) for a node with lost entries | `TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode` |
+| `region recover global` on one isolated node splits a running cluster | Confirmed earlier, and open | It is the split of [the known issues](../../docs/known-issues.md). Naming each unreachable voter would add a confirmation, and prevent no split |
+| Statements during a global recovery misread the rows of lost schema changes, or use an index that lacks rows | [Fixed](unfinished-global-recovery-misreads.md) | `TestS21UnfinishedGlobalRecoveryMisreadsNoRowOfALostSchema` |
+| A schema change during a global recovery reuses a lost identifier, and shows the lost column's data | [Fixed](unfinished-global-recovery-misreads.md) | The same test. The skip of 2^20 OIDs is still an estimate |
+| A refused plan describes an intact voter as lacking moved rows | [Fixed](plan-ignores-unapplied-move.md). Only the first plan was wrong | `TestS20OlderBackupDoesNotReplaceTheMovedRowsOfARestartedVoter` |
+| After partial transactions a sequence is behind the kept rows | [Fixed](sequence-behind-kept-rows.md) for an owned sequence. Open for draws before the check, other sequences, and values beyond half of the remaining range | `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`, `TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows` |
+| Between a loss and the end of its recovery, a serial insert repeats a key | Confirmed, as a result of partial transactions. Not examined for a recovery of only the global group | The key had been deleted when it was drawn, and an older backup brought its row back. The recovery listed the duplicate |
+| During a global recovery, a bounded-stale query of a sequence returns the position from before the skip | No bug: it is the state at that snapshot, and [documented](../../docs/regions.md). A `nextval` that spans the recovery is not examined | `TestS21SequencesAreUnavailableUntilTheyHaveSkippedLostValues` |
+| A gateway that pauses just before its reply acknowledges a commit that a recovery has discarded | Not examined. [It equals a slow network to the client](paused-gateway-acknowledges-aborted-commits.md) | |
+| A recovery tries no other witness after undetected damage | [Fixed](missing-witness-file.md) | `TestRecoveryReadsDamagedEntriesFromAnotherWitness` |
+| After a recovery an unread slot still shows `reserved` | [Fixed](unread-slot-outlives-recovery.md) | `TestRecoveryInvalidatesAnUnreadSlotOfItsRegion` |
+| A region's loss discards its local commits after the printed time | No bug: the meaning of `commit_durability = 'zone'` | `TestS20LocalCommitAboveTheRecoveryTimestampIsDiscardedAndGlobalCommitIsKept` |
+| `--accept-partial-transactions` keeps transactions in part, and cannot list them all | Not examined. Documented; no surviving disk has the rest | |
+| Such a recovery lacks the rows that an `ALTER TABLE` rewrote after its source's timestamp | Not examined. The plan warns | |
+| It keeps rows whose enum label a global recovery has lost | Not examined. The rows are listed | |
+| It keeps values that exceed their type or differ from their expression, after a lost schema change | Not examined. The rows are listed | |
+| A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | Not examined. The output names the columns, and the check lists duplicates | |
+| A global recovery loses cross-region and bulk commits of surviving regions | Not examined | |
+| An archive cannot restore the period around a recovery, and can hold commits that a global recovery lost | Not examined. A recovery starts a new chain | |
+
+## Disks, archives and expiry
+
+| Suspicion | Verdict | Evidence or test |
+| --- | --- | --- |
+| A damaged manifest is read as a shorter one, so a node serves from an older store | [Fixed](damaged-manifest-revives-rows.md) | `TestS12EachDamageOfTheStoreIsCorruptionOrChangesNoRow` |
+| An extra byte disables the damage check of another file than the log's end record | No bug | `TestOnlyCopyWithAnyDamagedFileKeepsItsRowsOrStopsUnchanged` extends each kind of file by a byte |
+| An older disk that restarts over 64 times passes its observers, and loses commits | No bug: it still waits for the other voters' logs | `TestS12OlderDiskElectsNoLeaderAfterManyRestarts` |
+| A copied directory that starts while its original is down takes over the node | Not examined. [It equals a move](duplicate-node.md) | |
+| A single node without its `wal` directory answers nothing and logs no error | [Fixed](missing-log-directory.md) | `TestOnlyCopyWithAnyDamagedFileKeepsItsRowsOrStopsUnchanged` |
+| The files of sorts and feeds have no checksums | [Fixed](damaged-temporary-file-is-committed.md) | `TestTemporaryFileReturnsWhatWasWrittenOrAnError`. Feeds use the same file, and have no test of their own |
+| Direct writes to an attached partition of a region-durable table do not wait | [Fixed](copy-ignores-partition-durability.md) | `TestEveryWriteOfARegionDurablePartitionWaits` |
+| A new group keeps a dead node as its only standby | [Fixed](new-group-keeps-dead-standby.md) | `TestNewGroupKeepsNoDeadStandby` |
+| A delayed write reverts an archive's index | [Fixed](backups-share-a-location.md), from reading | `objectstoretest.CheckConditionalWrites` tests the conditional write, not the interleaving |
+| An isolated copy of a cluster writes into the original's archive | [Fixed](backups-share-a-location.md) so that no chain mixes their commits. From reading, two running copies still end each other's chains | `TestArchiveStartsANewChainAfterAnOlderCopyOfTheCluster` |
+| A clock step makes rows expire early | [Fixed](expiry-runs-by-other-rules.md), from reading | No test. The cutoff is the snapshot's timestamp |
+| `restore --table` loads stale index entries if a function that a quoted body calls has changed | [Fixed](index-outlives-its-expression.md) | `TestTableIsNotRestoredWithAnotherDefaultOrCallee` |
+| Pebble panics on a batch of 4 GiB | [Fixed](wide-rows-exhaust-voters.md) by bounding the batches | `TestSmallChangesOfWideRowsAreStoredInBoundedParts`, with smaller sizes |
+
+## Transactions and clocks
+
+| Suspicion | Verdict | Evidence or test |
+| --- | --- | --- |
+| In the simulation's seeds 30088 and 110024, stock did not match the orders | Not reproduced, and not explained | Each passed once with 50 checkouts a second. The old checker [could produce both reports](../measurements/fault-simulation.md) |
+| One SQL history saw half of a commit after the global leader was killed | Not reproduced, and not explained | `TestSQLHistories` with only `kill` checked 7,173 histories in 8 seeds without a violation. The link to the fix 623dbf5 remains inferred |
+| A cursor returns a row that a leader with a slower clock committed just after `DECLARE` | Already fixed for cursors. [Fixed](portal-sees-later-commit.md) for portals with a row limit | `TestSuspendedQueryExcludesALaterCommitOfASlowerClock` |
+| A restart that a worker of `Apply` drops mixes two snapshots, and its error completes a shared `WITH` query | Fixed: [the restart](dropped-restart-loses-writes.md), [the error](shared-query-error-was-dropped.md) | `TestErrorOfASharedQueryOutlastsTheSubqueryThatMetIt`, and the tests of the first entry |
+| A range move hides a change from a read-only block, or a deletion before the row's first copy | [Fixed](move-hides-change-from-scan.md) | `TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy`, and the tests of that entry |
+| A read at the commit fails if its write makes the transaction bulk | [Fixed](returning-at-commit-in-bulk-transaction.md) | `TestUpdateThatReadsAtItsCommitNeverMakesItsTransactionBulk` |
+| A procedure that has committed a part returns `58R01` | [Fixed](procedure-commits-in-pipeline.md) | `TestUnreachableRegionEndsARoutine` |
+| A `FOR UPDATE` cursor returns a row that its transaction updated to the same values | Confirmed, and a [documented difference](../../docs/sessions.md#cursors) | The row came back with its current values |
+| Another session's escrow update changes a row under such a cursor | No bug. A join above a locking subquery is not examined | An update from another region waited and got `55P03`, and the cursor returned the row |
+| `SKIP LOCKED` skips a row whose holder has ended | Confirmed, and within its documented incomplete view. Surplus locks after a restart are not examined | It skipped the row just after a distant client's `ROLLBACK` had returned |
+| Span locks and an escrow hold outlast `lock_timeout` and `ROLLBACK TO` | Not examined. They delay others, as the row locks do that `ROLLBACK TO` keeps | |
+| A listener is not disconnected for the lost notifications of a node that it never reached | No bug: it is, once that node returns. From reading, also once it leaves, but not before | `TestListenerLearnsOfLostNotifications` |
+| A drifting clock serves stale reads until it is detected, or for good without a majority | Confirmed earlier, and open | The expected failure `TestDriftOfARegionStillGivesAStaleRead`. [A start](joint-start-confirms-wrong-clocks.md) had a worse form, which is fixed |
+| A clock that is wrong through an asymmetric path to its time source gets only a warning | Not examined. [Refusing stopped healthy clusters](../design/clock-error-bound.md#checked-by-a-second-model) | |
+| A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | Not examined. The clocks then exceed the bound | `TestS2BoundsIgnoreWrongClocks` has only the measured case |
+| Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Not examined. `sendReply` still closes it beyond 64 MiB | |
+| Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | Not examined | |
+| The foreign key check of a `DELETE` stops the inserts of the scanned table for seconds | Not examined. It is the [documented cost of a scan](../../docs/contention.md#scans) | |
+
+## Differences from PostgreSQL
+
+| Suspicion | Verdict | Evidence or test |
+| --- | --- | --- |
+| `DROP SEQUENCE` ignores a domain's default, and `ALTER DOMAIN` makes rows undeletable under an index on a cast | [Fixed](index-outlives-its-expression.md) | `sequence_dependencies.sql` and `stored_results.sql` |
+| `pg_listening_channels()` is empty in a forwarded write | [Fixed](forwarded-write-has-foreign-state.md) | `TestForwardedWriteHasTheStateOfItsOwnConnection` |
+| Random literals of dates and intervals differ | Confirmed and open | The fuzzer still fails for seed 17000 with `-only 'literal$'` |
+| Text search classifies 97 code points differently | Not examined | |
+| A cursor's sort, aggregate or hash table uses the `TimeZone` of an earlier `FETCH` | Not examined. Documented | |
+| Two mutations of one row in a statement store another value; 35 of 27,950 random transactions differed | Not examined. PostgreSQL specifies no order | |
+| A `DELETE` succeeds that PostgreSQL refuses in some physical orders | Not examined | |
+| Volatile calls in `BETWEEN` or `IN` run less often in a very large plan, and in another order in `SET (a, b) = ROW(...)` | Not examined | |
+| A prepared statement keeps its date and time literals after a schema change | Not examined | |
+| `COPY FROM` drops or stores a byte order mark, and `NULL ''` merges NULL with the empty string | Not examined. The input is ambiguous | |
+| After a widening, a check accepts values that PostgreSQL's retained cast refuses; an enum's array type changes its name | Not examined | |
+| A foreign key's action on a partitioned table fires each partition's statement triggers, or gets `23514` | Not examined. Documented | |
+| Inferred parameters and polymorphic results report a domain's base type | Not examined. Documented | |
+| Values that earlier releases computed wrongly stay wrong after an upgrade | Not examined. Nothing records the release that wrote a row | |
+| Expressions from 0.1.0 with a date literal follow the reader's `DateStyle`, and dumps print old index texts | Not examined | |
