@@ -147,10 +147,10 @@ func (s *Session) identifySystem(node *logical.Node) error {
 }
 
 // waitForCurrentLSN returns a position for the client: after every acknowledged commit, and before each that begins
-// later. The calls of one statement share it, so that a query of many rows waits once.
+// later. The calls of one statement outside routines share it, so that a query of many rows waits once.
 func (s *Session) waitForCurrentLSN(node *logical.Node) (logical.LSN, error) {
 	request := &s.txn.Request
-	if request.SettledTimestamp == 0 || s.execution.Depth > 0 {
+	if request.SettledTimestamp == 0 || s.executor.Call.Activation != nil {
 		timestamp := getCurrentLSN(node).GetResolved()
 		if err := node.WaitUntilSettled(s.execution.Ctx, timestamp); err != nil {
 			return 0, err

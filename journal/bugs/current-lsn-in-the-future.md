@@ -9,3 +9,5 @@
 **Cost.** About twice the clock bound, once in a statement of the client and for each call in a routine.
 
 **Test.** `TestCurrentLSNSeparatesEarlierCommitsFromLaterOnes`.
+
+A model that tested this fix found the position frozen within a PL/pgSQL routine, even after its `COMMIT`. Each call in a routine now takes a new one (`TestCurrentLSNAdvancesWithinAProcedure`).

@@ -347,3 +347,10 @@ func TestCurrentLSNSeparatesEarlierCommitsFromLaterOnes(t *testing.T) {
 		checkChanges(t, connection, "s", "t: INSERT: n:2")
 	})
 }
+
+func TestCurrentLSNAdvancesWithinAProcedure(t *testing.T) {
+	runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		executeEach(t, cluster.Connect(1), "CREATE TABLE t (n int)", `DO $$DECLARE before pg_lsn := pg_current_wal_lsn(); BEGIN
+			INSERT INTO t VALUES (1); COMMIT; ASSERT pg_current_wal_lsn() > before; END$$`)
+	})
+}
