@@ -79,7 +79,7 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | --- | --- | --- |
 | `DROP SEQUENCE` ignores a domain's default, and `ALTER DOMAIN` makes rows undeletable under an index on a cast | [Fixed](index-outlives-its-expression.md) | `sequence_dependencies.sql` and `stored_results.sql` |
 | `pg_listening_channels()` is empty in a forwarded write | [Fixed](forwarded-write-has-foreign-state.md) | `TestForwardedWriteHasTheStateOfItsOwnConnection` |
-| Random literals of dates and intervals differ | Confirmed and open | The fuzzer still fails for seed 17000 with `-only 'literal$'` |
+| Random literals of dates and intervals differ | Confirmed and open for one malformed timestamp | Seed 17000 with `-only 'literal$'` has 4 differences in 400,000 calls, down from 18. In three, PostgreSQL's interval overflows. `'2023-366 -infinity T 7:8:9.5'` is `-infinity` only there |
 | Text search classifies 97 code points differently | Not examined | |
 | A cursor's sort, aggregate or hash table uses the `TimeZone` of an earlier `FETCH` | Not examined. Documented | |
 | Two mutations of one row in a statement store another value; 35 of 27,950 random transactions differed | Not examined. PostgreSQL specifies no order | |
