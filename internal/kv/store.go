@@ -139,7 +139,7 @@ type StatementOptions struct {
 	// replicas, which would falsify a timestamp that the client takes for that of all its reads.
 	ForbidsOlderSnapshot bool
 	// RequiresConfirmedClock makes reads after the schema read ignore MaxStaleness while a restarted node can expect
-	// the global log to resume, or has no quorum-verified clock (S24). Logins leave it unset, because a recovery needs them.
+	// the global log to resume, or has no quorum-verified clock (S24). SQL logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool
 	// ChecksSchemaUse promises a call of Txn.CheckSchemaUse after this statement and each later one, and needs a
 	// SchemaUser. A RefreshedSnapshot may then defer its move although the schema has changed.

@@ -12,7 +12,7 @@ import (
 	"regionsql/internal/testutil"
 )
 
-const cancelSelf = "pg_cancel_backend(pg_backend_pid())"
+var singleNodeCluster = servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}
 
 // Without a check for cancellation, the statement takes hours.
 func TestNestedDomainChecksNoticeACancellation(t *testing.T) {
@@ -23,26 +23,25 @@ func TestNestedDomainChecksNoticeACancellation(t *testing.T) {
 		servertest.Execute(t, connection, fmt.Sprintf(`CREATE DOMAIN level_%d AS int
 			CHECK (VALUE::level_%[2]d + VALUE::level_%[2]d + VALUE::level_%[2]d + VALUE::level_%[2]d > 0)`, level, level-1))
 	}
-	_, err := connection.Exec(t.Context(), "SELECT CASE WHEN "+cancelSelf+" THEN 1 END::level_20")
+	_, err := connection.Exec(t.Context(), "SET LOCAL statement_timeout = 200; SELECT 1::level_20")
 	testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
 }
 
+// The rows are too few for the check that follows a number of rows, and their 20 million entries take many seconds.
 func TestInvertedIndexNoticesACancellationWithinARow(t *testing.T) {
 	t.Parallel()
-	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	connection := servertest.Start(t, singleNodeCluster).Connect(1)
 	servertest.Execute(t, connection, `CREATE TABLE segments (id int PRIMARY KEY, members int[]); CREATE INDEX ON segments USING gin (members);
-		CREATE TABLE source AS SELECT ARRAY(SELECT generate_series(1, 1000)) AS members; CREATE SEQUENCE attempts`)
-	_, err := connection.Exec(t.Context(), `INSERT INTO segments SELECT nextval('attempts'), members
-		FROM source, generate_series(1, 100) i WHERE i <> 2 OR `+cancelSelf)
+		CREATE TABLE source AS SELECT ARRAY(SELECT generate_series(1, 200000)) AS members`)
+	servertest.Execute(t, connection, "SET statement_timeout = 200")
+	// The last row divides by zero.
+	_, err := connection.Exec(t.Context(), "INSERT INTO segments SELECT i + 0 / (100 - i), (TABLE source) FROM generate_series(1, 100) i")
 	testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
-	if rowCount := servertest.QueryValue[int](t, connection, "SELECT currval('attempts')"); rowCount > 2 {
-		t.Errorf("the statement wrote %d rows, expected it to end in the second", rowCount)
-	}
 }
 
 func TestImportedSnapshotHasCurrentPrivileges(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+	cluster := servertest.Start(t, singleNodeCluster)
 	exporter, importer, operator := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
 	servertest.Execute(t, operator, `CREATE ROLE reader; CREATE TABLE payroll (salary int); GRANT SELECT ON payroll TO reader;
 		CREATE FUNCTION get_secret() RETURNS int RETURN 1`)
@@ -74,7 +73,7 @@ func TestReaderRunsARegionFunctionAsTheOwner(t *testing.T) {
 
 func TestRowFilterRunsNoDomainCheck(t *testing.T) {
 	t.Parallel()
-	connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
+	connection := servertest.Start(t, singleNodeCluster).Connect(1)
 	servertest.Execute(t, connection, `CREATE TABLE t (id int PRIMARY KEY); CREATE DOMAIN event_id AS int;
 		CREATE FUNCTION fail_check(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RAISE no_data_found; END';
 		CREATE PUBLICATION early FOR TABLE t WHERE (id::event_id > 0); ALTER DOMAIN event_id ADD CHECK (fail_check(VALUE))`)

@@ -107,7 +107,7 @@ func (e *Engine) VerifyPassword(
 	if login.isStale {
 		staleness := findLoginStaleness(login.catalog, role)
 		catalog, err := e.node.ReadCatalog(ctx,
-			kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: freshLoginTimeout})
+			kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: freshLoginTimeout, RequiresConfirmedClock: true})
 		if err != nil {
 			return false, err
 		}

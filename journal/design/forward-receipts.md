@@ -31,9 +31,9 @@ those were applied. Other work overloaded the machine.
 
 - A reply of over 1 KiB.
 - `RETURNING` of a column under a hold, whose value is read after the commit.
+- Rows that may come from a table with `read_replicas = 0`, if the statement also uses another table or calls a function.
 - A region-durable commit, whose reply must also wait for the frontier.
 
 It also follows while the home region is unreachable, since a lost request and a lost reply then look alike.
 
-A statement that is in flight during a planned transfer of the leadership is sent again, which costs a round trip. A receipt can hold returned rows of a table
-with `read_replicas = 0`, and then reaches the witnesses of its group. The client has asked for those rows from another region.
+A statement that is in flight during a planned transfer of the leadership is sent again, which costs a round trip.

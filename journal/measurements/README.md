@@ -40,3 +40,4 @@
 | [Unmodified applications, MERGE and materialized views](applications.md) | Two shops on five regions; three further applications; statement times against PostgreSQL |
 | [Scenarios at half of the sustained rate](scenarios-at-half-rate.md) | Durations, invalid runs and likely causes of the misses |
 | [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
+| [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |

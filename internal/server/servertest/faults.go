@@ -1,7 +1,9 @@
 package servertest
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
+	"regionsql/internal/testutil"
 )
 
 const pollInterval = 100 * time.Millisecond
@@ -117,4 +120,36 @@ func WaitUntil(t testing.TB, timeout time.Duration, check func() error) {
 			t.Fatalf("after %v: %v", timeout, err)
 		}
 	}
+}
+
+// ReadFiles returns what a node has synced, by path.
+func (c *Cluster) ReadFiles(t testing.TB, id clusterid.NodeID) map[string][]byte {
+	disk, files := c.CopyDisk(id), map[string][]byte{}
+	for paths := []string{"/"}; len(paths) > 0; paths = paths[1:] {
+		information, err := disk.Stat(paths[0])
+		testutil.RequireNoError(t, err)
+		if information.IsDir() {
+			names, err := disk.List(paths[0])
+			testutil.RequireNoError(t, err)
+			for _, name := range names {
+				paths = append(paths, disk.PathJoin(paths[0], name))
+			}
+			continue
+		}
+		file, err := disk.Open(paths[0])
+		testutil.RequireNoError(t, err)
+		files[paths[0]], err = io.ReadAll(file)
+		testutil.RequireNoError(t, errors.Join(err, file.Close()))
+	}
+	return files
+}
+
+// FindOnDisk returns the path of a file of a node that contains data, or "".
+func (c *Cluster) FindOnDisk(t testing.TB, id clusterid.NodeID, data []byte) string {
+	for path, content := range c.ReadFiles(t, id) {
+		if bytes.Contains(content, data) {
+			return path
+		}
+	}
+	return ""
 }

@@ -3,13 +3,10 @@ package backup_test
 import (
 	"bytes"
 	"crypto/rand"
-	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
@@ -23,31 +20,18 @@ func newSecretLocation(t *testing.T) *jobspb.Location {
 	return location
 }
 
-// visitDiskFiles calls visit for each file at or below path.
-func visitDiskFiles(t *testing.T, disk *vfs.MemFS, path string, visit func(path string, content []byte)) {
-	if pgerror.Must(disk.Stat(path)).IsDir() {
-		for _, name := range pgerror.Must(disk.List(path)) {
-			visitDiskFiles(t, disk, disk.PathJoin(path, name), visit)
-		}
-		return
-	}
-	file := pgerror.Must(disk.Open(path))
-	defer file.Close()
-	visit(path, pgerror.Must(io.ReadAll(file)))
-}
-
 // expectSealedSecrets requires keyCount sealing keys on each disk, and none of the secrets of location.
 func expectSealedSecrets(t *testing.T, cluster *servertest.Cluster, location *jobspb.Location, keyCount int) {
 	t.Helper()
 	for _, node := range cluster.ListNodes() {
-		disk, keyBytes := cluster.CopyDisk(node), 0
-		visitDiskFiles(t, disk, "/", func(path string, content []byte) {
+		keyBytes := 0
+		for path, content := range cluster.ReadFiles(t, node) {
 			if bytes.Contains(content, location.EncryptionKey) || bytes.Contains(content, []byte(location.SecretAccessKey)) {
 				t.Errorf("the file %s of node %d has a secret", path, node)
-			} else if disk.PathBase(path) == "sealing-keys" {
+			} else if filepath.Base(path) == "sealing-keys" {
 				keyBytes = len(content)
 			}
-		})
+		}
 		if keyBytes != 32*keyCount {
 			t.Errorf("node %d has %d bytes of sealing keys, expected %d", node, keyBytes, 32*keyCount)
 		}

@@ -43,11 +43,8 @@ func (w *rowWork) getKind() string {
 
 // readsUnreplicatedRows reports whether w visits a table with read_replicas = 0.
 func (w *rowWork) readsUnreplicatedRows() bool {
-	isUnreplicated := func(relation *schema.Table) bool {
-		return relation.Locality.Kind != schema.Global && relation.Locality.Partition.Class == 0
-	}
-	return isUnreplicated(w.source) ||
-		slices.ContainsFunc(w.lateKeys, func(key schema.Reference) bool { return isUnreplicated(key.Child) })
+	return w.source.IsUnreplicated() ||
+		slices.ContainsFunc(w.lateKeys, func(key schema.Reference) bool { return key.Child.IsUnreplicated() })
 }
 
 // createJob records all that another node needs to do the row work of s, and to repeat s.

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/executor"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/types"
@@ -214,7 +215,7 @@ func (w *worker) attemptStatement() (err error) {
 	if err != nil {
 		return err
 	}
-	if w.response.rowCount = result.RowCount; result.GetCommittedRow == nil {
+	if w.response.rowCount = result.RowCount; result.GetCommittedRow == nil && !w.mayExportUnreplicatedRows() {
 		w.receipt.Result = w.encodeResponse()
 	}
 	if err := x.CommitTxn(); err != nil {
@@ -222,6 +223,23 @@ func (w *worker) attemptStatement() (err error) {
 	}
 	x.Txn.FinishCommit()
 	return result.WriteCommittedRow(w)
+}
+
+// mayExportUnreplicatedRows reports whether the response may have values of a table with read_replicas = 0, while the
+// receipt may enter the log of a group with copies in other regions.
+func (w *worker) mayExportUnreplicatedRows() bool {
+	if len(w.response.rows) == 0 || len(w.response.rows) > kv.MaxReceiptResultBytes || !w.plan.Writes {
+		return false
+	} else if len(w.plan.Routines) > 0 { // The tables that they use are unknown.
+		return len(w.executor.Txn.Schema.Catalog.FilterTables((*schema.Table).IsUnreplicated)) > 0
+	}
+	unreplicatedCount := 0
+	for _, access := range w.plan.Accesses {
+		if access.Table.IsUnreplicated() {
+			unreplicatedCount++
+		}
+	}
+	return unreplicatedCount > 0 && unreplicatedCount < len(w.plan.Accesses)
 }
 
 // bindPlan implements executor.Binder.

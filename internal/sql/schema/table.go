@@ -138,6 +138,11 @@ type Locality struct {
 	RegionColumn kvrow.ColumnID `json:",omitempty"`
 }
 
+// IsUnreplicated reports whether t is a table with read_replicas = 0.
+func (t *Table) IsUnreplicated() bool {
+	return t.Kind == TableKind && t.Locality.Kind != Global && t.Locality.Partition.Class == 0
+}
+
 // Index is a primary or secondary index.
 type Index struct {
 	OID  OID

@@ -1,0 +1,18 @@
+# `EXECUTE` was checked only in plans, and there for too much
+
+Found by a model that tested 0.4.0. Any role ran a revoked `SECURITY DEFINER` function through an argument of `EXECUTE`, `ALTER TABLE`, a partition bound or a domain.
+Conversely, one expression index locked every reader without `EXECUTE` out of its table.
+
+**Cause.** The check went over the routines that a plan had compiled. Expressions outside a plan had no check, and a plan compiles indexes that it never evaluates.
+
+**Fix.** `routine.runCall`, which every call passes, checks the current user. A plan still checks the calls that its text or its views name, and marks them, so that
+`SELECT set_config('role', ...), f()` works as in PostgreSQL. `Host.AllowCallsOf` covers the calls that PostgreSQL does not make: the removal of an index entry,
+the region of a key, and a writer's share of another role's schema change.
+
+**Rejected.** Computing an old index entry as the table's owner. The deleting session controls the search path, so that would have let it run its own overloads
+as the owner. For the same reason `DropPrivilegesTo` only ever lowers privileges.
+
+**Test.** `routine/testdata/portable/privileges.sql`, with PostgreSQL's output.
+
+**Cost.** A comparison of four words for each call in a table's expression. DDL on an empty table accepts a function that its author cannot call, and the first
+row fails; PostgreSQL refuses the DDL. A `DELETE` still needs `EXECUTE` on what an index function itself calls.
