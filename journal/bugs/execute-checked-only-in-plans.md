@@ -12,6 +12,9 @@ the region of a key, and a writer's share of another role's schema change.
 **Rejected.** Computing an old index entry as the table's owner. The deleting session controls the search path, so that would have let it run its own overloads
 as the owner. For the same reason `DropPrivilegesTo` only ever lowers privileges.
 
+The first version skipped the check for an old entry, reasoning that the row's writer had passed it. But a `CASE` on a falsely immutable function
+can avoid the call at the insert and make it at the deletion. So the owner needs the privilege. A recovery and an index upgrade still skip it, so that no `REVOKE` can stop them.
+
 **Test.** `routine/testdata/portable/privileges.sql`, with PostgreSQL's output.
 
 **Cost.** A comparison of four words for each call in a table's expression. DDL on an empty table accepts a function that its author cannot call, and the first

@@ -20,6 +20,7 @@ type rowRules struct {
 	table           *schema.Table
 	layout          *table.Layout
 	namespaceName   string
+	expressionRole  schema.OID
 	schemaVersion   int64
 	isRegionDurable bool
 	// readOnlyRegions accept no further rows (S22).
@@ -110,6 +111,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 		firstSlot:     scope.AddRow(target, target.Name)}
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
 	r.isRegionDurable = scope.Environment.Catalog.IsRegionDurable(target)
+	r.expressionRole = scope.Environment.Catalog.GetExpressionRole(target)
 	r.generatedInputs = map[int][]int{}
 	r.schemaVersion = scope.Environment.Catalog.Version
 	r.isReadable = scope.Environment.Catalog.CanSelectRows(scope.Environment.User, target)
@@ -302,8 +304,8 @@ func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home clusterid.R
 
 // extendStoredRow is extendRow, but leaves row out of the incomplete and verified indexes whose expressions fail for it.
 func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home clusterid.RegionID, failedIndexes uint64, err error) {
-	if r.hasIndexExpressions && s.Host != nil { // The writer of row needed EXECUTE. PostgreSQL does not repeat those calls.
-		defer s.Host.AllowCallsOf(s.Host.AllowCallsOf(schema.RootRoleOID))
+	if r.hasIndexExpressions && s.Host != nil { // PostgreSQL does not repeat these calls, so a deletion needs no EXECUTE there.
+		defer s.Host.AllowCallsOf(s.Host.AllowCallsOf(r.expressionRole))
 	}
 	home, err = r.computeExtension(s, row, &failedIndexes)
 	return home, failedIndexes, err

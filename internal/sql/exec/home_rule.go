@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -16,8 +17,9 @@ type HomeRule struct {
 	// Ordinals are those columns. With Parent they are in the order of its key.
 	Ordinals []int
 	// Region is the expression of a generated region column, over the slots of the read.
-	Region        Expr
-	CallsRoutines bool
+	Region Expr
+	// ExpressionRole is that of the table if Region may call a routine, and else zero.
+	ExpressionRole schema.OID
 	// Parent is the index that the foreign key of region_from references.
 	Parent *table.Index
 }
@@ -98,7 +100,7 @@ func (r *indexReader) computeHome() (home clusterid.RegionID, err error) {
 	restoreRounding := r.s.SuspendFloatRounding()
 	defer restoreRounding()
 	// A reader has not asked for the owner's functions to run.
-	if host, owner := r.s.Host, r.access.Index.Layout.Table.Owner; host != nil && r.access.HomeRule.CallsRoutines {
+	if host, owner := r.s.Host, r.access.HomeRule.ExpressionRole; host != nil && owner != 0 {
 		defer host.AllowCallsOf(host.AllowCallsOf(owner))
 		defer host.DropPrivilegesTo(owner)()
 	}

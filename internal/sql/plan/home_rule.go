@@ -27,7 +27,9 @@ func (s *Scope) bindHomeRule(t *tableSource) *exec.HomeRule {
 	}
 	defer s.PinDateOrder()()
 	rule := &exec.HomeRule{Region: pgerror.Must(s.CompileStoredValue(region.Generated, region.Type, region.Name))}
-	rule.CallsRoutines = exec.MayCallRoutine(rule.Region)
+	if exec.MayCallRoutine(rule.Region) {
+		rule.ExpressionRole = s.Environment.Catalog.GetExpressionRole(relation)
+	}
 	for _, slot := range exec.CollectSlots(rule.Region).Intersect(t.slots) {
 		rule.Ordinals = append(rule.Ordinals, slot-t.firstSlot)
 	}

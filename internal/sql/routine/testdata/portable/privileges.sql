@@ -54,6 +54,19 @@ CREATE TRIGGER probe BEFORE TRUNCATE ON app.scratch WHEN (get_secret() = 42) EXE
 --> CREATE TRIGGER
 TRUNCATE app.scratch;
 --> ERROR 42501: permission denied for function get_secret
+CREATE FUNCTION app.is_armed() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('test.armed'); END$$;
+--> CREATE FUNCTION
+CREATE FUNCTION app.reveal(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the secret is %', $1; END$$;
+--> CREATE FUNCTION
+DO $$BEGIN
+  SET test.armed = off;
+  CREATE TABLE app.probes (id int);
+  CREATE INDEX ON app.probes ((CASE WHEN app.is_armed() THEN app.reveal(add_secret(id)) END));
+  INSERT INTO app.probes VALUES (1);
+  SET test.armed = on;
+  DELETE FROM app.probes;
+  EXCEPTION WHEN insufficient_privilege THEN NULL; END$$;
+--> DO
 RESET ROLE;
 --> RESET
 CREATE TABLE users (id int PRIMARY KEY, score int CHECK (add_secret(score) > 0), bonus int DEFAULT get_secret());
