@@ -12,3 +12,8 @@ It also bound a trigger to a namesake that returns another type.
 
 **Test.** `stored_results.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestStatementsDuringChange` and `sequence_dependencies.sql` in `internal/sql/ddl`;
 `false_immutable.sql` and `TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction` in `internal/sql/dml`; `TestTableIsNotRestoredWithAnotherDefaultOrCallee` and `TestTriggerIsNotRestoredWithAFunctionOfAnotherResult`.
+
+**Regressions.** A model that reviewed the fix found two. The search of a quoted body took every overload, and a name in a message of `RAISE`, for a callee.
+It now counts the arguments, and reads literals as statements only if some body has `EXECUTE`. A body may also change the case of its words and its final semicolon.
+Overloads that differ only in their types still count as called. A row outside a partial index could not be deleted if its key failed with `42601`, because the verification
+tolerated only a list of error classes. It now tolerates every error that the statement has caused. `stored_results.sql` and `false_immutable.sql` test both.

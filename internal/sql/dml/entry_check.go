@@ -36,6 +36,11 @@ func (x *indexRule) mayChangeResults() bool {
 	})
 }
 
+// toleratesError reports whether a stored row may be changed although the expressions of x fail for it with err.
+func (x *indexRule) toleratesError(err error) bool {
+	return x.isVerified && !isTransientError(err) || (x.isIncomplete || x.isVerified) && isRowError(err)
+}
+
 // addEntryCheck precedes the writes of change to index. oldKey, newKey and value are those of its entries, or empty.
 func (b *batch) addEntryCheck(index *indexRule, change *rowChange) error {
 	check := entryCheck{index: index, writePosition: -1}
@@ -54,7 +59,7 @@ func (b *batch) addEntryCheck(index *indexRule, change *rowChange) error {
 		restoreRounding := b.state.SuspendFloatRounding()
 		copy(b.getSlots(b.state, b.firstSlot), change.oldRow)
 		err := applyAssignments(b.state, index.expressions, change.oldRow)
-		if restoreRounding(); isRowError(err) {
+		if restoreRounding(); err != nil && !isTransientError(err) {
 			return nil // Such a row never had an entry.
 		} else if err != nil {
 			return err

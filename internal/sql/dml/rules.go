@@ -338,7 +338,7 @@ func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value, fa
 	copy(r.getSlots(s, r.firstSlot), row)
 	for i := 0; i < len(r.indexes) && err == nil; i++ {
 		index := &r.indexes[i]
-		if err = index.evaluateExpressions(s, row); err != nil && failedIndexes != nil && (index.isIncomplete || index.isVerified) && isRowError(err) {
+		if err = index.evaluateExpressions(s, row); err != nil && failedIndexes != nil && index.toleratesError(err) {
 			row[index.flagOrdinal], *failedIndexes, err = types.NewBool(false), *failedIndexes|index.bit, nil
 		}
 	}

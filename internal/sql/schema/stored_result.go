@@ -55,7 +55,8 @@ func (t *Table) ListStoredResults() (results []StoredResult) {
 	return results
 }
 
-// GetDefinition returns the part of r on which its results depend. A quoted body loses its comments and its layout.
+// GetDefinition returns the part of r on which its results depend. A quoted body loses its comments, its layout,
+// the case of its unquoted words and its final semicolon.
 func (r *Routine) GetDefinition() *Routine {
 	definition := &Routine{
 		Parameters: r.Parameters, Result: r.Result, Language: r.Language, Body: r.Body, BodyForm: r.BodyForm,
@@ -64,9 +65,12 @@ func (r *Routine) GetDefinition() *Routine {
 	if r.BodyForm == StringBody {
 		var body strings.Builder
 		for _, token := range parse.ListTokens(r.Body) {
+			if token.Name != "" && !strings.Contains(token.Text, `"`) {
+				token.Text = token.Name
+			}
 			body.WriteString(token.Text + " ")
 		}
-		definition.Body = body.String()
+		definition.Body = strings.TrimRight(body.String(), "; ")
 	}
 	return definition
 }
@@ -87,8 +91,12 @@ func (c *Catalog) ListEvaluationDependencies(relation *Table, expressions ...str
 		}
 	}
 	for i := 0; i < len(s.found); i++ {
+		hadExecute := s.hasExecute
 		if routine := c.GetRoutine(s.found[i]); routine != nil {
 			s.visitRoutine(routine)
+		}
+		if s.hasExecute != hadExecute {
+			i = -1 // The literals of all visited routines may be statements.
 		}
 	}
 	return s.found
@@ -98,6 +106,8 @@ type dependencySearch struct {
 	*Catalog
 	database OID
 	found    []OID
+	// hasExecute is set once a visited body has EXECUTE.
+	hasExecute bool
 }
 
 func (s *dependencySearch) add(oid OID) {
@@ -134,14 +144,18 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 		if i >= 2 && tokens[i-1].Is(".") {
 			qualifier = tokens[i-2].Name
 		}
+		s.hasExecute = s.hasExecute || token.Is("execute") && !isLiteral
 		switch {
 		case token.IsString && !isLiteral:
 			s.visitQuotedText(caller, unquoteLiteral(token.Text), true)
 		case token.Name == "":
-		case i+1 < len(tokens) && tokens[i+1].Is("("):
+		case i+1 < len(tokens) && tokens[i+1].Is("(") && (!isLiteral || s.hasExecute):
 			s.addMatches(caller, qualifier, func(namespace OID) (oids []OID) {
 				for _, routine := range s.overloads[qualifiedName{namespace, token.Name}] {
-					oids = append(oids, routine.OID)
+					// A literal may hold only a part of the arguments.
+					if isLiteral || routine.acceptsArgumentCount(countArguments(tokens[i+2:])) {
+						oids = append(oids, routine.OID)
+					}
 				}
 				return oids
 			})
@@ -154,6 +168,31 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 			})
 		}
 	}
+}
+
+// countArguments takes the tokens that follow the opening parenthesis of a call.
+func countArguments(tokens []parse.Token) (count int) {
+	for i, depth := 0, 0; i < len(tokens); i++ {
+		switch token := tokens[i]; {
+		case token.Is(")") && depth == 0:
+			return count + min(i, 1)
+		case token.Is("("), token.Is("["):
+			depth++
+		case token.Is(")"), token.Is("]"):
+			depth--
+		case token.Is(",") && depth == 0:
+			count++
+		}
+	}
+	return count
+}
+
+// acceptsArgumentCount reports whether a call with count arguments may denote r.
+func (r *Routine) acceptsArgumentCount(count int) bool {
+	inputs := r.ListInputs()
+	required := r.filterParameters(func(p RoutineParameter) bool { return p.IsInput() && p.Default == "" })
+	isVariadic := len(inputs) > 0 && inputs[len(inputs)-1].Mode == VariadicMode
+	return r.IsProcedure || count >= len(required) && (count <= len(inputs) || isVariadic)
 }
 
 // unquoteLiteral removes the opening delimiter of a string literal, and its single quotes.

@@ -49,6 +49,35 @@ COMMIT
 SELECT id FROM users WHERE normalize_address(email) = 'ANN'
 --> 1
 
+-- A call denotes only the overloads for its number of arguments. A literal is a statement only if some body has EXECUTE.
+CREATE FUNCTION clean(text, int DEFAULT 0) RETURNS text IMMUTABLE RETURN $1;
+  CREATE FUNCTION clean(jsonb, int, int) RETURNS int RETURN 1; CREATE FUNCTION clean() RETURNS int RETURN 1;
+  CREATE FUNCTION join_all(VARIADIC text[]) RETURNS text IMMUTABLE RETURN $1[1];
+  CREATE FUNCTION report(int, int) RETURNS text IMMUTABLE RETURN 'a';
+  CREATE FUNCTION run_query(source text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN EXECUTE source INTO source; RETURN source; END';
+  CREATE FUNCTION get_report(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT run_query('SELECT report(' || '1, 2)') $$;
+  CREATE FUNCTION check_email(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+    $$ BEGIN IF email = '' THEN RAISE 'see report(id, 1)'; END IF; RETURN clean(ARRAY['a', 'b', 'c']::text || join_all(email, 'a', 'b')); END $$
+--> CREATE FUNCTION
+CREATE INDEX by_checked_email ON users (check_email(email))
+--> CREATE INDEX
+DROP FUNCTION clean(jsonb, int, int), clean()
+--> DROP FUNCTION
+ALTER FUNCTION report STRICT
+--> ALTER FUNCTION
+ALTER FUNCTION clean STRICT
+--> ERROR 2BP01: cannot alter function clean(text,integer) because index by_checked_email depends on it
+ALTER FUNCTION join_all STRICT
+--> ERROR 2BP01: cannot alter function join_all(text[]) because index by_checked_email depends on it
+CREATE INDEX by_report ON users (get_report(email))
+--> CREATE INDEX
+DROP FUNCTION report
+--> ERROR 2BP01: cannot alter function report(integer,integer) because index by_report depends on it
+CREATE OR REPLACE FUNCTION get_report(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ select RUN_QUERY('SELECT report(' || '1, 2)'); $$
+--> CREATE FUNCTION
+CREATE OR REPLACE FUNCTION get_report(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT run_query('select report(' || '1, 2)') $$
+--> ERROR 2BP01: cannot alter function get_report(text) because index by_report depends on it
+
 -- Generated columns, partitions and the indexes of materialized views.
 CREATE FUNCTION halve(int) RETURNS int IMMUTABLE RETURN $1 / 2
 --> CREATE FUNCTION

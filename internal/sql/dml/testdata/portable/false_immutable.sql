@@ -111,3 +111,37 @@ SET test.shift = 1
 DO $$ BEGIN UPDATE days SET day = CASE id WHEN 4 THEN 20 ELSE 5 END; EXCEPTION WHEN unique_violation THEN RAISE NOTICE 'duplicate'; END $$
 --> NOTICE: duplicate
 --> DO
+
+-- The key of a row that the predicate excludes may fail with any SQLSTATE.
+CREATE FUNCTION is_word(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 ~ '^\w+$' $$
+--> CREATE FUNCTION
+CREATE TABLE searches (id int PRIMARY KEY, query text, hit_count int)
+--> CREATE TABLE
+CREATE INDEX ON searches (to_tsquery('simple', query)) WHERE is_word(query)
+--> CREATE INDEX
+INSERT INTO searches VALUES (1, 'shoe', 0), (2, 'red shoe', 0)
+--> INSERT 0 2
+UPDATE searches SET hit_count = 1
+--> UPDATE 2
+DELETE FROM searches WHERE id = 2
+--> DELETE 1
+
+-- So may a key that depends on a setting.
+CREATE FUNCTION extend_query(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT to_tsquery('simple', $1 || current_setting('test.suffix'))::text $$
+--> CREATE FUNCTION
+SET test.suffix = 's'
+--> SET
+TRUNCATE searches
+--> TRUNCATE TABLE
+CREATE UNIQUE INDEX ON searches (extend_query(query))
+--> CREATE INDEX
+INSERT INTO searches VALUES (1, 'shoe', 0)
+--> INSERT 0 1
+SET test.suffix = ' &'
+--> SET
+DELETE FROM searches
+--> DELETE 1
+SET test.suffix = 's'
+--> SET
+INSERT INTO searches VALUES (3, 'shoe', 0)
+--> INSERT 0 1
