@@ -16,3 +16,6 @@ Found by models that tested 0.4.0, mostly with PostgreSQL's regression files.
 | The query of `EXECUTE q(f())` saw what `f` wrote | Only a statement that writes needs that, and has it in PostgreSQL | `visibility.sql` |
 | The protocol's Close left a routine's cursor open, and Execute denied that it exists | Such cursors are not portals. Close now closes it, and Execute gets `0A000` | `TestProtocolMessagesFindTheCursorOfARoutine` |
 | `has_table_privilege` was true for `pg_authid` | All virtual tables counted as readable. Reading it was refused correctly | `catalogs.sql` |
+
+**Regression.** The rows of a call in `FROM` that runs once were all kept in memory, so 12 million gave `53200`. A model that reviewed the fix found that.
+They now spill, like a transition table (`TestSpillingKeepsResults`).

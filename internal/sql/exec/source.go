@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"slices"
 
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
@@ -62,10 +63,10 @@ type functionIterator struct {
 	storedSets []storedSet
 }
 
-// storedSet holds the concatenated rows of a call with RunsOnce.
+// storedSet holds the rows of a call with RunsOnce.
 type storedSet struct {
 	execution uint64
-	values    []types.Value
+	rows      RowStore
 }
 
 // openStoredSet returns a generator of the rows that the call at index has in this execution.
@@ -74,10 +75,10 @@ func (it *functionIterator) openStoredSet(index int) (builtin.Generator, error) 
 	set, call := &it.storedSets[index], it.Calls[index]
 	if execution := it.s.root.execution; set.execution != execution {
 		generate, err := it.startCall(call)
-		set.values = nil
+		set.rows = RowStore{}
 		for row, hasRow := make([]types.Value, len(call.Slots)), generate != nil; hasRow && err == nil; {
 			if hasRow, err = generate(row); hasRow && err == nil {
-				set.values, err = append(set.values, row...), cmp.Or(it.s.Reserve(types.MeasureValues(row)), it.s.CheckCancellation())
+				err = cmp.Or(set.rows.Add(it.s, slices.Clone(row)), it.s.CheckCancellation())
 			}
 		}
 		if err != nil {
@@ -85,11 +86,11 @@ func (it *functionIterator) openStoredSet(index int) (builtin.Generator, error) 
 		}
 		set.execution = execution
 	}
-	remaining := set.values
+	reader := rowStoreReader{store: &set.rows}
 	return func(row []types.Value) (bool, error) {
-		count := copy(row, remaining)
-		remaining = remaining[count:]
-		return count > 0, nil
+		stored, hasRow, err := reader.readRow()
+		copy(row, stored)
+		return hasRow, err
 	}, nil
 }
 

@@ -62,24 +62,42 @@ func (r *RowStore) Add(s *State, row []types.Value) (err error) {
 	return r.tail.AppendRow(row)
 }
 
+// rowStoreReader is a position in a RowStore.
+type rowStoreReader struct {
+	store    *RowStore
+	position int
+	tail     *RowReader
+}
+
+// readRow returns the next row, if there is one.
+func (r *rowStoreReader) readRow() (row []types.Value, hasRow bool, err error) {
+	switch store := r.store; {
+	case r.position < len(store.head):
+		row = store.head[r.position]
+	case r.position == len(store.head)+store.tailCount:
+		return nil, false, nil
+	default:
+		if r.tail == nil {
+			r.tail, err = store.tail.NewReader()
+		}
+		if err == nil {
+			row, err = r.tail.ReadRow()
+		}
+	}
+	r.position++
+	return row, err == nil, err
+}
+
 // VisitRows calls visit with each row.
 func (r *RowStore) VisitRows(visit func(row []types.Value) error) error {
-	for _, row := range r.head {
-		if err := visit(row); err != nil {
+	for reader := (rowStoreReader{store: r}); ; {
+		row, hasRow, err := reader.readRow()
+		if !hasRow {
+			return err
+		} else if err := visit(row); err != nil {
 			return err
 		}
 	}
-	if r.tail == nil {
-		return nil
-	}
-	reader, err := r.tail.NewReader()
-	for i := 0; i < r.tailCount && err == nil; i++ {
-		var row []types.Value
-		if row, err = reader.ReadRow(); err == nil {
-			err = visit(row)
-		}
-	}
-	return err
 }
 
 const sliceHeaderBytes = 24
@@ -104,37 +122,24 @@ func (n *TransitionScan) NewIterator(s *State) Iterator {
 
 type transitionIterator struct {
 	*TransitionScan
-	s        *State
-	store    *RowStore
-	position int
-	tail     *RowReader
+	s      *State
+	reader rowStoreReader
 }
 
-func (it *transitionIterator) Open() (err error) {
-	if it.position, it.store = 0, &it.s.Transition.Old; it.IsNew {
-		it.store = &it.s.Transition.New
+func (it *transitionIterator) Open() error {
+	if it.reader = (rowStoreReader{store: &it.s.Transition.Old}); it.IsNew {
+		it.reader.store = &it.s.Transition.New
 	}
-	if it.store.tail != nil {
-		it.tail, err = it.store.tail.NewReader()
-	}
-	return err
+	return nil
 }
 
-func (it *transitionIterator) Next() (hasRow bool, err error) {
-	var row []types.Value
-	switch store := it.store; {
-	case it.position < len(store.head):
-		row = store.head[it.position]
-	case it.position == len(store.head)+store.tailCount:
-		return false, nil
-	default:
-		if row, err = it.tail.ReadRow(); err != nil {
-			return false, err
-		}
+func (it *transitionIterator) Next() (bool, error) {
+	row, hasRow, err := it.reader.readRow()
+	if !hasRow {
+		return false, err
 	}
 	for i, slot := range it.Slots {
 		it.s.Slots[slot] = row[i]
 	}
-	it.position++
 	return yieldRow(it.s.CheckCancellation())
 }

@@ -61,6 +61,7 @@ func TestSpillingKeepsResults(t *testing.T) {
 		"SELECT k, count(*), sum(number), array_agg(n), count(DISTINCT text) FILTER (WHERE n > 9) FROM @ GROUP BY k ORDER BY k",
 		"SELECT k, duration, min(text) FROM @ GROUP BY ROLLUP (k, duration) ORDER BY 1, 2, GROUPING(k, duration)",
 		"SELECT (SELECT n FROM (SELECT n, row_number() OVER (PARTITION BY k * d.id % 1000 ORDER BY text) AS r FROM @) x WHERE r > 9 LIMIT 1) FROM departments d",
+		"SELECT (SELECT sum(n * d.id) FROM generate_series(1, 60000 + (random() * 0)::int) n) FROM departments d",
 	} {
 		query, disk := strings.ReplaceAll(template, "@", rows), new(fakeDisk)
 		database.configure = func(*exec.Context) {}
