@@ -21,3 +21,7 @@ The parser of PL/pgSQL had also dropped a hint before the first keyword.
 
 **Wrong guesses.** The first test of the cursor passed on the old code, because its seed made the writer's clock the slower one. The first test of the report
 passed too: a plain comparison filters at the replica, so the scan never became long.
+
+**Regression.** A model that reviewed the fix found that a report evaluated subqueries that no row needs, only to hash them: 6.1 s instead of 0.15 s.
+The hash now omits up to 16 values that the gateway has not evaluated, and names them in its lowest bits, so no message changes. A part that needs one declines,
+and is asked again with all values, which repeats up to a second of its work (`TestReportEvaluatesOnlyTheSubqueriesThatRowsNeed`).

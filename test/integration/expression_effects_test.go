@@ -264,6 +264,28 @@ func TestArgumentOfExecuteIsAPartOfItsStatement(t *testing.T) {
 }
 
 // Each region's scan meets another of the sellers with the highest rating first.
+func TestReportEvaluatesOnlyTheSubqueriesThatRowsNeed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, connection := startClusterWithSales(t, 1)
+		for query, expected := range map[string]int{
+			"SELECT count(coalesce(total, (SELECT 1 / (count(*) - 6) FROM sellers))) FROM sales":                         60000,
+			"SELECT count(*) FROM sales WHERE CASE WHEN id + 0 < 0 THEN id IN (SELECT 1 / (id - 6) FROM sellers) END":    0,
+			"SELECT sum(CASE WHEN id = 19999 AND region <> 'a' THEN (SELECT count(*) FROM sellers) END)::int FROM sales": 12,
+		} {
+			const roundTrips = "SELECT sum(cross_region_round_trips)::int FROM regionsql.statement_statistics"
+			initialCount := servertest.QueryValue[int](t, connection, roundTrips)
+			if actual := servertest.QueryValue[int](t, connection, query); actual != expected {
+				t.Errorf("%s: got %d, expected %d", query, actual, expected)
+			}
+			// A subquery that fails would keep the report at its gateway.
+			if count := servertest.QueryValue[int](t, connection, roundTrips) - initialCount; count > 5 {
+				t.Errorf("%s: %d round trips, expected at most 5", query, count)
+			}
+		}
+	})
+}
+
 func TestReportUsesOneValueOfEachSubquery(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -276,6 +298,7 @@ func TestReportUsesOneValueOfEachSubquery(t *testing.T) {
 			CREATE FUNCTION get_top_seller() RETURNS int LANGUAGE sql STABLE AS '`+topSeller+`'`)
 		for _, condition := range []string{
 			"seller + 0 = (" + topSeller + ")", "seller + 0 = get_top_seller()", "seller IN (" + topSeller + ") OR id = 0",
+			"CASE WHEN id > 19000 THEN seller = (" + topSeller + ") END",
 			"seller + 0 = (SELECT seller FROM top)", "CASE WHEN id % 5000 < 9 THEN EXISTS (SELECT FROM top WHERE top.seller = sales.seller) END",
 		} {
 			expectResults(t, connection, "WITH top AS MATERIALIZED ("+topSeller+") SELECT min(seller) = max(seller) FROM sales WHERE "+condition, "[[t]]")

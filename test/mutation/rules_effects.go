@@ -10,5 +10,5 @@ var effectMutations = []mutation{
 		" || st.CallEffects.HasAny(builtin.ReadsTables)", ""},
 	// The checker of random SQL histories reports about ten stale cursors in each seed.
 	{"tools/faults", "TestRandomFunctionCalls", "sql/exec/effects.go", " || st.CallEffects.HasAny(builtin.ReadsTables)", ""},
-	{integrationPackage, "TestReportUsesOneValueOfEachSubquery", "sql/exec/report_values.go", "return hasher.hash, err", "return 0, err"},
+	{integrationPackage, "TestReportUsesOneValueOfEachSubquery", "sql/exec/report_values.go", "return hasher.hash<<skipBits | hasher.skipped, err", "return 0, err"},
 }

@@ -179,10 +179,15 @@ func (it *aggregateIterator) addInputRows() error {
 	return forEachRow(it.input, it.addRow)
 }
 
+func isSQLError(err error) bool {
+	_, hasCode := errors.AsType[*pgerror.Error](err)
+	return hasCode
+}
+
 // mergeParts returns the spans that the gateway must read itself.
 func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *reportRun) (localSpans []kvkey.Span, _ error) {
-	valueHash, err := report.hashSharedValues(it.s)
-	if _, isSQLError := errors.AsType[*pgerror.Error](err); isSQLError {
+	valueHash, err := report.hashSharedValues(it.s, skipMask)
+	if isSQLError(err) {
 		return report.unreadSpans, nil // No row may need that value.
 	} else if err != nil {
 		return nil, err
@@ -197,14 +202,22 @@ func (it *aggregateIterator) mergeParts(distributor ReportDistributor, report *r
 		parts := distributor.DivideSpans(spans)
 		results, err := distributor.RunParts(report.hashPlan()+valueHash, parts)
 		spans = nil
+		needsAllValues := false
 		for i := 0; i < len(results) && err == nil; i++ {
 			switch result := results[i]; {
+			case result == nil && valueHash&skipMask != 0:
+				spans, needsAllValues = append(spans, parts[i]...), true
 			case result == nil || !mayMerge():
 				localSpans = append(localSpans, parts[i]...)
 			case result.IsFull:
 				localSpans, err = append(localSpans, result.UnreadSpans...), it.mergeGroups(report.getPartSlots(), result.Values)
 			default:
 				spans, err = append(spans, result.UnreadSpans...), it.mergeGroups(report.getPartSlots(), result.Values)
+			}
+		}
+		if err == nil && needsAllValues {
+			if valueHash, err = report.hashSharedValues(it.s, 0); isSQLError(err) {
+				break
 			}
 		}
 		if err != nil {
@@ -248,13 +261,17 @@ func (st *Statement) RunReportPart(c *Context, parameters []types.Value, planHas
 	s, report, aggregate := NewState(c, st.Layout), *template, *template.aggregate
 	defer c.TemporaryFiles.closeFiles(func(_ TemporaryFile, owner *State) bool { return owner == s })
 	c.Statement, s.Parameters, s.report, aggregate.saved = st, parameters, &report, report.getPartSlots()
-	if valueHash, err := template.hashSharedValues(s); err != nil || template.hashPlan()+valueHash != planHash {
+	expectedHash := planHash - template.hashPlan()
+	if valueHash, err := template.hashSharedValues(s, expectedHash); err != nil || valueHash != expectedHash {
 		return nil, err
 	}
 	it, deadline := aggregate.NewIterator(s).(*aggregateIterator), time.Now().Add(partDuration)
 	report.assignedSpans, report.shouldStop = spans, func([]kvkey.Span) bool { return it.isFull() || time.Now().After(deadline) }
 	if err := it.Open(); err != nil || it.overflow != nil {
 		return nil, err
+	}
+	if valueHash, err := template.hashSharedValues(s, expectedHash); err != nil || valueHash&skipMask != expectedHash&skipMask {
+		return nil, err // A row has needed a value that the gateway has omitted.
 	}
 	result := &PartialResult{UnreadSpans: report.unreadSpans, IsFull: it.isFull()}
 	for group := range it.groups.rowCount {
