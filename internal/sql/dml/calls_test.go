@@ -87,6 +87,30 @@ func testStatementsMakeFewCalls(t *testing.T) {
 	}
 }
 
+// countGets returns the number of point requests of statement, after a first run that is rolled back.
+func countGets(t *testing.T, store *kvtest.Store, connection *pgx.Conn, statement string) int64 {
+	for _, text := range []string{"BEGIN; " + statement + "; ROLLBACK", statement} {
+		store.Gets.Store(0)
+		if _, err := connection.Exec(t.Context(), text); err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+	}
+	return store.Gets.Load()
+}
+
+func TestHelperThatReadsNoWrittenTableKeepsTheBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, connection := openDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, name text, slug text); CREATE TABLE prefixes (prefix text);
+			CREATE FUNCTION make_slug(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT string_agg(word, '-') FROM regexp_split_to_table($1, ' ') word $$;
+			CREATE FUNCTION get_prefix() RETURNS text STABLE LANGUAGE sql AS 'SELECT max(prefix) FROM prefixes';
+			CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.slug := concat(get_prefix(), make_slug(NEW.name)); RETURN NEW; END';
+			CREATE TRIGGER set_slug BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION set_slug()`)
+		if count := countGets(t, store, connection, "INSERT INTO items SELECT generate_series(1, 100), 'red shoe'"); count > 10 {
+			t.Errorf("%d point requests for 100 rows, expected at most 10", count)
+		}
+	})
+}
+
 // An index on the changed columns forces the exclusive lock, which is the reference.
 func TestEscrowMatchesExclusiveLock(t *testing.T) {
 	const definition = `CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.t (id int PRIMARY KEY, a smallint CHECK (a > -40), b numeric(4,2), CHECK (a - 2 * b <= 150));

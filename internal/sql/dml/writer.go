@@ -96,6 +96,7 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 		}
 	}
 	group.writers = append(group.writers, w)
+	scope.AddWriterTable(target.OID)
 	return w, nil
 }
 

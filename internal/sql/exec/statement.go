@@ -47,6 +47,8 @@ type Statement struct {
 	// HasLockingClause is set if the statement has FOR UPDATE, FOR SHARE or a variant.
 	HasLockingClause bool
 	Accesses         []Access
+	// WriterTables are those for which a mutation or a referential action has been compiled.
+	WriterTables []schema.OID
 	// Routines are the user-defined functions and procedures that the statement calls.
 	Routines []*schema.Routine
 	// NamedCalls are the calls that the statement or its views name. They need EXECUTE even if they never run.

@@ -64,10 +64,11 @@ func (h planHost) ForbidWrites(relations []schema.OID) (restore func()) {
 	return func() { h.alteredRelations = previous }
 }
 
-// checkAlteredRelations enforces ForbidWrites. The locks of plan include those of its referential actions.
+// checkAlteredRelations enforces ForbidWrites. The locks of plan include actions that its assignments cannot cause,
+// and its writers include tables that a foreign key only checks. A table that it can write is in both.
 func (x *Executor) checkAlteredRelations(plan *Plan) error {
 	for _, oid := range x.alteredRelations {
-		if slices.Contains(plan.tableLocks, sessionlock.NewTableLock(oid, sessionlock.RowExclusive)) {
+		if slices.Contains(plan.WriterTables, oid) && slices.Contains(plan.tableLocks, sessionlock.NewTableLock(oid, sessionlock.RowExclusive)) {
 			return pgerror.New(pgerrcode.ObjectInUse, `cannot write to "%s" because a schema change in this session is processing its rows`,
 				x.Txn.Schema.Catalog.GetTable(oid).Name)
 		}

@@ -89,6 +89,17 @@ func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.S
 	inner := exec.Frame{Depth: c.Depth + 1}
 	if volatility != builtin.Volatile && !x.Call.NeedsView {
 		inner.ReadView, inner.ViewCatalog = c.ReadView, c.ViewCatalog
+		if deferred, isDeferred := c.Writes.(*deferredFlush); isDeferred {
+			if inner.Writes = deferred; readsWrittenTable(compiled, deferred) {
+				if err := c.FlushWrites(); err != nil {
+					return err
+				}
+			}
+		}
+	} else if volatility != builtin.Volatile && c.Writes != nil && c.ReadView == nil && !readsWrittenTable(compiled, c.Writes) {
+		visibleWrites := c.Txn.SetVisibleWrites(c.Txn.Savepoint())
+		defer c.Txn.SetVisibleWrites(visibleWrites)
+		inner.Writes = &deferredFlush{WriteBuffer: c.Writes, executor: x, frameIndex: len(x.outerFrames), visibleWrites: visibleWrites}
 	} else {
 		if err := c.FlushWrites(); err != nil {
 			return err

@@ -61,6 +61,11 @@ func (s *Scope) bindMutation(
 	return command, mutation, output
 }
 
+// AddWriterTable adds oid to exec.Statement.WriterTables.
+func (s *Scope) AddWriterTable(oid schema.OID) {
+	s.statement.WriterTables = append(s.statement.WriterTables, oid)
+}
+
 // NewScope returns an empty scope for expressions outside any statement.
 func NewScope(environment *Environment) *Scope {
 	return &Scope{Environment: environment, compiler: &compiler{

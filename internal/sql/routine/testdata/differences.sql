@@ -61,6 +61,24 @@ ALTER DOMAIN positive ADD CHECK (VALUE > ensure_root())
 --> ERROR 55006: cannot write to "categories" because a schema change in this session is processing its rows
 SELECT * FROM categories
 --> 5 | NULL
+-- A referential action counts only if the assigned columns can cause it.
+CREATE TABLE buyers (id int PRIMARY KEY, order_count int); INSERT INTO buyers VALUES (1, 0);
+  CREATE TABLE purchases (id int PRIMARY KEY, buyer int REFERENCES buyers ON UPDATE CASCADE); INSERT INTO purchases VALUES (1, 1), (2, 1);
+  CREATE FUNCTION count_order() RETURNS int LANGUAGE sql AS 'UPDATE buyers SET order_count = order_count + 1 RETURNING order_count';
+  CREATE FUNCTION renumber_buyer() RETURNS int LANGUAGE sql AS 'UPDATE buyers SET id = id + 1 RETURNING id'
+--> CREATE TABLE
+ALTER TABLE purchases ADD number int DEFAULT count_order()
+--> ALTER TABLE
+SELECT number FROM purchases ORDER BY 1
+--> 1
+--> 2
+ALTER TABLE purchases ADD other_number int DEFAULT renumber_buyer()
+--> ERROR 55006: cannot write to "purchases" because a schema change in this session is processing its rows
+CREATE TABLE visits (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE first_visits PARTITION OF visits DEFAULT; INSERT INTO visits VALUES (1);
+  CREATE FUNCTION add_visit() RETURNS int LANGUAGE sql AS 'INSERT INTO visits VALUES (0) RETURNING id'
+--> CREATE TABLE
+ALTER TABLE first_visits ADD CHECK (id > add_visit())
+--> ERROR 55006: cannot write to "first_visits" because a schema change in this session is processing its rows
 
 -- No handler hides that an online schema change lacks the client's session.
 CREATE FUNCTION try_setting(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN

@@ -40,6 +40,35 @@ CREATE OR REPLACE TRIGGER check_capacity BEFORE INSERT ON bookings FOR EACH ROW 
 --> CREATE TRIGGER
 INSERT INTO bookings (id) SELECT generate_series(11, 15)
 --> ERROR P0001: bookings has 13 rows
+-- So does one that first runs a query on no table, from within that query, its loop, a cursor or a handler.
+CREATE VIEW all_bookings AS TABLE bookings
+--> CREATE VIEW
+CREATE FUNCTION count_within_query(form int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$ DECLARE n bigint; rows refcursor; BEGIN
+  IF form = 0 THEN RETURN (SELECT max(count_stable()) FROM generate_series(1, 2)); END IF;
+  IF form = 1 THEN OPEN rows FOR SELECT count_stable() FROM generate_series(1, 2); FETCH rows INTO n; CLOSE rows; RETURN n; END IF;
+  FOR n IN SELECT generate_series(1, 2) LOOP
+    IF form = 2 THEN OPEN rows FOR SELECT count(*) FROM bookings; FETCH rows INTO n; CLOSE rows; RETURN n; END IF;
+    IF form = 3 THEN BEGIN n := 1 / (count_stable() * 0); EXCEPTION WHEN division_by_zero THEN END; END IF;
+    SELECT count(*) INTO n FROM all_bookings;
+  END LOOP;
+  RETURN n; END $$
+--> CREATE FUNCTION
+CREATE OR REPLACE FUNCTION check_capacity() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  RAISE NOTICE '%', count_within_query(NEW.id % 5); RETURN NEW; END $$
+--> CREATE FUNCTION
+INSERT INTO bookings (id) SELECT generate_series(14, 20)
+--> NOTICE: 10
+--> NOTICE: 11
+--> NOTICE: 12
+--> NOTICE: 13
+--> NOTICE: 14
+--> NOTICE: 15
+--> NOTICE: 16
+--> INSERT 0 7
+DELETE FROM bookings WHERE id > 10
+--> DELETE 7
+DROP VIEW all_bookings
+--> DROP VIEW
 DROP TRIGGER check_capacity ON bookings
 --> DROP TRIGGER
 
