@@ -64,7 +64,9 @@ func (b *batch) addEntryCheck(index *indexRule, change *rowChange) error {
 		} else if err != nil {
 			return err
 		}
-		check.key = index.AppendKey(nil, change.oldHome, change.oldRow)
+		if check.key = index.AppendKey(nil, change.oldHome, change.oldRow); len(check.key) > kv.MaxKeyBytes {
+			return nil // Nor has this one.
+		}
 	default:
 		return nil
 	}
@@ -82,10 +84,36 @@ func (b *batch) newOwnerDecoder(index *indexRule) func(kv.Pair) (string, error) 
 	}
 }
 
+// removeConfirmedAbsences removes the checks of excluded rows that indeed have no entry. It takes no lock, since such a
+// key may belong to another row, and only a writer of the locked row could give that an entry.
+func (b *batch) removeConfirmedAbsences(checks []entryCheck) ([]entryCheck, error) {
+	var keys keySet
+	assumesAbsence := func(check entryCheck) bool { return check.key != nil && check.writePosition < 0 }
+	for _, check := range checks {
+		if assumesAbsence(check) {
+			keys.add(check.key)
+		}
+	}
+	stored, err := keys.fetch(b.state, 0, kv.ReadOptions{Columns: kvrow.AllColumns, IsUntracked: true, SkipsOptionalLocks: true})
+	checks = slices.DeleteFunc(checks, func(check entryCheck) bool {
+		if err != nil || !assumesAbsence(check) {
+			return false
+		}
+		owner := ""
+		if row := stored[keys.find(check.key)]; row != nil {
+			owner, err = b.newOwnerDecoder(check.index)(kv.Pair{Key: check.key, Row: row})
+		}
+		return owner != check.primaryKey
+	})
+	return checks, err
+}
+
 // verifyEntries redirects the buffered writes whose entryChecks do not hold to the entries that the rows do have.
 func (b *batch) verifyEntries() error {
-	checks := b.entryChecks
-	b.entryChecks = nil
+	checks, err := b.removeConfirmedAbsences(b.entryChecks)
+	if b.entryChecks = nil; err != nil {
+		return err
+	}
 	var keys keySet
 	for _, check := range checks {
 		if check.key != nil {

@@ -51,3 +51,19 @@ func TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction(t *testing.T) {
 		}
 	})
 }
+
+func TestRowOutsideAPartialIndexLocksNoKeyOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+		first, second := cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, first, `CREATE FUNCTION is_active(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 = 'active' $$;
+			CREATE TABLE users (id int PRIMARY KEY, email text, status text, note text);
+			CREATE UNIQUE INDEX ON users (lower(email)) WHERE is_active(status);
+			INSERT INTO users SELECT generate_series(1, 3), 'ann', 'closed'`)
+		servertest.Execute(t, first, "BEGIN; UPDATE users SET note = 'a' WHERE id = 1; DELETE FROM users WHERE id = 3")
+		servertest.Execute(t, second, "SET lock_timeout = '1s'")
+		servertest.Execute(t, second, "UPDATE users SET note = 'b' WHERE id = 2")
+		servertest.Execute(t, second, "INSERT INTO users VALUES (4, 'ann', 'active')")
+		servertest.Execute(t, first, "COMMIT")
+	})
+}
