@@ -21,3 +21,7 @@ A read-only statement now defers the flush until it, or a statement within it, r
 Skipping the flush for a plan without tables would have hidden the writes from the body of its loop. An expression that calls both a stable and a volatile routine still flushes.
 Also, `55006` came for an `ON UPDATE CASCADE` that no assigned column could cause. The check now needs a compiled writer of the table.
 The tests are `TestHelperThatReadsNoWrittenTableKeepsTheBatch`, `visibility.sql` and `differences.sql`.
+
+A filter with a pure function of the default volatility took 3.3 s for 300 rows. A source now keeps its batches if the function provably uses no table: its body and all routines
+with a name that it calls have only queries without a relation, and no domain's check calls a routine (`TestVolatileFilterThatUsesNoTableKeepsTheBatch`).
+Returning to batches after some calls without a statement would be wrong for a function that reads only for certain rows.

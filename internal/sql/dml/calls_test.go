@@ -111,6 +111,17 @@ func TestHelperThatReadsNoWrittenTableKeepsTheBatch(t *testing.T) {
 	})
 }
 
+func TestVolatileFilterThatUsesNoTableKeepsTheBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, connection := openDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, v int); INSERT INTO items SELECT n, n FROM generate_series(1, 100) n;
+			CREATE FUNCTION get_size(int) RETURNS int LANGUAGE sql AS 'SELECT abs($1)';
+			CREATE FUNCTION is_positive(x int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN get_size(x) > 0; END'`)
+		if count := countGets(t, store, connection, "UPDATE items SET v = v + 1 WHERE is_positive(v)"); count > 10 {
+			t.Errorf("%d point requests for 100 rows, expected at most 10", count)
+		}
+	})
+}
+
 // An index on the changed columns forces the exclusive lock, which is the reference.
 func TestEscrowMatchesExclusiveLock(t *testing.T) {
 	const definition = `CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.t (id int PRIMARY KEY, a smallint CHECK (a > -40), b numeric(4,2), CHECK (a - 2 * b <= 150));

@@ -8,7 +8,8 @@ import (
 
 // Other statements run between the fetches of a portal. So its operators must not read ahead of the client where
 // that would take an advisory lock, or pass a row through LockRows that the transaction may still change.
-// Nor may the source of a mutation call a volatile routine for a row before the previous row has been written.
+// Nor may the source of a mutation call a volatile routine for a row before the previous row has been written,
+// unless that routine uses no table.
 
 // planEffect is the strongest effect of producing a row. The zero value means that it is not known yet.
 type planEffect uint8
@@ -36,7 +37,7 @@ func findExpressionEffect(expressions []Expr) planEffect {
 	effect := noEffect
 	for _, expression := range expressions {
 		Walk(expression, func(e Expr) bool {
-			if call, isCall := e.(*Call); isCall && call.Function.Effects.HasAny(builtin.RunsStatements) {
+			if call, isCall := e.(*Call); isCall && call.Function.Effects.HasAny(builtin.RunsStatements) && !call.Function.UsesNoTable {
 				effect = statementEffect
 			} else if isCall && call.Function.Effects.HasAny(builtin.UsesAdvisoryLocks) {
 				effect = max(effect, advisoryLockEffect)

@@ -26,6 +26,8 @@ type RoutineLinker interface {
 	LinkTrigger(
 		catalog *schema.Catalog, relation *schema.Table, trigger *schema.Trigger, rowType types.Type,
 	) (exec.TriggerFunction, builtin.Effects)
+	// MayUseTables is false only if no call of routine can read or write a table in environment.
+	MayUseTables(environment *Environment, routine *schema.Routine) bool
 	// ValidateRoutine reports the errors in the body of routine that show without a call. bind may be nil.
 	ValidateRoutine(environment *Environment, routine *schema.Routine, bind StatementBinder) error
 }
@@ -298,6 +300,8 @@ func (s *Scope) linkRoutine(routine *schema.Routine, function *builtin.Function)
 	}
 	if linker := s.Environment.Routines; linker != nil {
 		linker.LinkRoutine(routine, function)
+		isInMutation := *s.GetMutationState() != nil // Only that needs the analysis, which may scan the catalog.
+		function.UsesNoTable = isInMutation && function.Volatility == builtin.Volatile && !linker.MayUseTables(s.Environment, routine)
 	} else {
 		function.Eval = func(*builtin.Context, []types.Value) (types.Value, error) { return types.Null, ErrNoExecutor }
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"github.com/jackc/pgerrcode"
+	"slices"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
@@ -28,6 +29,13 @@ type Domain struct {
 	NotNull   bool   `json:",omitempty"`
 	// Checks is ordered by name. Their expressions read the column DomainValueName.
 	Checks []Check `json:",omitempty"`
+}
+
+// HasDomainCheckWithRoutine reports whether a conversion to some domain calls a routine.
+func (c *Catalog) HasDomainCheckWithRoutine() bool {
+	return len(listDescriptors(c, func(u *UserType) bool {
+		return u.Domain != nil && slices.ContainsFunc(u.Domain.Checks, func(check Check) bool { return callsRoutine(check.Expression) })
+	})) > 0
 }
 
 // DomainValueName is the keyword VALUE as the parser returns it.

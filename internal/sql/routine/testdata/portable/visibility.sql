@@ -90,6 +90,31 @@ INSERT INTO bookings (id) SELECT id + 100 FROM bookings WHERE count_volatile() <
 INSERT INTO bookings (id) SELECT id FROM generate_series(201, 210) id WHERE count_volatile() < 8
 --> INSERT 0 2
 
+-- That holds if the function reaches the table only through a callee, a later body, EXECUTE, a default or a domain.
+CREATE TABLE seats (id int PRIMARY KEY, is_taken bool DEFAULT false); INSERT INTO seats SELECT generate_series(1, 20)
+--> CREATE TABLE
+CREATE FUNCTION count_taken() RETURNS bigint LANGUAGE sql AS 'SELECT 0';
+  CREATE FUNCTION count_by_callee() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count_taken(); END';
+  CREATE FUNCTION count_by_text() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE n bigint; BEGIN EXECUTE 'SELECT count_taken()' INTO n; RETURN n; END $$;
+  CREATE FUNCTION get_argument(n bigint DEFAULT count_taken()) RETURNS bigint LANGUAGE sql AS 'SELECT n';
+  CREATE FUNCTION count_by_default() RETURNS bigint LANGUAGE sql AS 'SELECT get_argument()'
+--> CREATE FUNCTION
+UPDATE seats SET is_taken = false WHERE NOT is_taken AND count_by_callee() < 2
+--> UPDATE 20
+CREATE OR REPLACE FUNCTION count_taken() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM seats WHERE is_taken'
+--> CREATE FUNCTION
+UPDATE seats SET is_taken = true WHERE NOT is_taken AND count_by_callee() < 2
+--> UPDATE 2
+UPDATE seats SET is_taken = true WHERE NOT is_taken AND count_by_text() < 4
+--> UPDATE 2
+UPDATE seats SET is_taken = true WHERE NOT is_taken AND count_by_default() < 6
+--> UPDATE 2
+CREATE DOMAIN seat_limit AS int CHECK (count_taken() < VALUE);
+  CREATE FUNCTION is_below(n int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN n::seat_limit > 0; EXCEPTION WHEN check_violation THEN RETURN false; END'
+--> CREATE DOMAIN
+UPDATE seats SET is_taken = true WHERE NOT is_taken AND is_below(8)
+--> UPDATE 2
+
 -- A function is called for each row for which PostgreSQL calls it.
 CREATE SEQUENCE calls
 --> CREATE SEQUENCE
