@@ -56,7 +56,7 @@ TRUNCATE app.scratch;
 --> ERROR 42501: permission denied for function get_secret
 CREATE FUNCTION app.is_armed() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('test.armed'); END$$;
 --> CREATE FUNCTION
-CREATE FUNCTION app.reveal(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the secret is %', $1; END$$;
+CREATE FUNCTION app.reveal(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'the secret is %', $1; RETURN 1; END$$;
 --> CREATE FUNCTION
 DO $$BEGIN
   SET test.armed = off;
