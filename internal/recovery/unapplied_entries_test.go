@@ -55,3 +55,29 @@ func TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted(t *testing
 		})
 	}
 }
+
+// The leader's messages stop after each of several steps of the commit. Only after the last has it appended the record.
+func TestS21RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+				servertest.Execute(t, cluster.Connect(1), createPrices)
+				time.Sleep(5 * time.Second)
+				leader := cluster.GetServer(1).Placement().CollectReports(t.Context()).FindLeader(clusterid.GlobalGroup)
+				followers := slices.DeleteFunc(cluster.ListNodes(), func(node clusterid.NodeID) bool { return node == leader })
+				writer := cluster.Connect(followers[0])
+				servertest.Execute(t, writer, "BEGIN; SELECT * FROM prices WHERE id = 1 FOR UPDATE; UPDATE prices SET price = 0 WHERE id = 1")
+				time.AfterFunc(delay, func() {
+					for _, follower := range followers {
+						cluster.Network.SetBlocked(servertest.GetHost(leader), servertest.GetHost(follower), true)
+					}
+				})
+				time.AfterFunc(delay+100*time.Millisecond, func() { cluster.Isolate(leader) })
+				expectRefusal(t, writer, "COMMIT", pgerrcode.SerializationFailure)
+				killBeforeHeal(cluster, followers...)
+				requireOutput(t, cluster, leader, destroyOthers(cluster, leader), "Recovered")
+				expectTrue(t, cluster.Connect(leader), "SELECT price = 10 FROM prices")
+			})
+		})
+	}
+}

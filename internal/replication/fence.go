@@ -138,7 +138,7 @@ func (m *Manager) ApplyWholeLog(id clusterid.GroupID) error {
 	if err != nil {
 		return err
 	}
-	if log := m.unstartedLogs[id]; log != nil && (g.isGlobal() || !g.hasLedThroughEnd(log)) {
+	if log := m.unstartedLogs[id]; log != nil && !g.hasLedThroughEnd(log) {
 		g.appendFromLog(log, log.getLastIndex())
 	}
 	m.dispatchAndUnlock(applyInBackground)

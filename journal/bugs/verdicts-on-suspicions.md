@@ -29,7 +29,7 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | It keeps rows whose enum label a global recovery has lost | Not examined. The rows are listed | |
 | It keeps values that exceed their type or differ from their expression, after a lost schema change | Not examined. The rows are listed | |
 | A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | Not examined. The output names the columns, and the check lists duplicates | |
-| A global recovery loses cross-region and bulk commits of surviving regions | Not examined | |
+| A global recovery loses cross-region and bulk commits of surviving regions | Not reproduced. A commit that no survivor has is not examined, nor are bulk commits | All nodes crashed just after such a commit, and the seven global voters stayed down. The recovery demanded `--accept-partial-transactions`, and kept the commit whole |
 | An archive cannot restore the period around a recovery, and can hold commits that a global recovery lost | Not examined. A recovery starts a new chain | |
 
 ## Disks, archives and expiry

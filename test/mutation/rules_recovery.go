@@ -14,7 +14,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20SurvivingVoterKeepsEntriesThatItDidNotKnowToBeCommitted", "replication/fence.go",
 		"g.appendFromLog(log, log.getLastIndex())", "_ = g"},
 	{"recovery", "TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted", "replication/fence.go",
-		" && (g.isGlobal() || !g.hasLedThroughEnd(log))", ""},
+		" && !g.hasLedThroughEnd(log)", ""},
 	{"recovery", "TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut", "recovery/node_states.go",
 		"node.Replicas[group].LeaderTerm, ", ""},
 	{"recovery", "TestS20AttemptCommitsIfKnownToOrPreparedEverywhere", "recovery/outcomes.go",
