@@ -12,3 +12,7 @@ If the statement was interrupted, `RunInSubtransaction` returns the interruption
 
 **Test.** `TestStatementTimeoutEndsNestedStatementsDespiteAHandler`, `TestUnreachableRegionEndsARoutine`, and `differences.sql` in `internal/sql/routine`.
 The mutation that lets a handler catch everything now uses the second test, since a discarded statement is retried even if its conflict is caught.
+The conflict of a block that has returned a result is not retried, so `TestHandlerDoesNotCatchTheConflictOfABlock` detects a mutation that catches only conflicts.
+
+**Removed.** A separate check for `kv.ConflictError` had become redundant. Only `failOn` creates one, with `40001`, `40P01` or `53400` and never with `IsRaised`.
+`pgerror.Error` wraps no cause, so no other SQLSTATE can hide those, and their origins are `FromConflict` and `FromResources`.

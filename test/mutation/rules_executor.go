@@ -19,6 +19,8 @@ var executorMutations = []mutation{
 	{"sql/routine", "TestScripts", "sql/sqltxn/savepoint.go", "target.deferredKeyCount, target.deferredTriggers\n", "target.deferredKeyCount, nil\n"},
 	{"sql/routine", "TestScripts", "sql/executor/host.go", "h.Settings.Replace(values, committed)", "_, _ = values, committed"},
 	{"sql/routine", "TestUnreachableRegionEndsARoutine", "sql/executor/nested.go", "origin := pgerror.GetOrigin(err)", "origin := pgerror.FromStatement"},
+	{"sql/executor", "TestHandlerDoesNotCatchTheConflictOfABlock", "sql/executor/nested.go",
+		"origin == pgerror.FromLock", "origin == pgerror.FromLock || origin == pgerror.FromConflict"},
 	{"sql/executor", "TestStatementTimeoutEndsNestedStatementsDespiteAHandler", "sql/executor/nested.go", "return nil, interruption", "return nil, err"},
 	{"sql/routine", "TestScripts", "sql/executor/nested.go", " && !x.Call.NeedsView", ""},
 	{"sql/dml", "TestScripts", "sql/dml/batch.go", "if b.entryChecks != nil {", "if false {"},

@@ -10,7 +10,6 @@ import (
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/sqltxn"
@@ -148,9 +147,8 @@ func (x *Executor) RunInSubtransaction(body func() error) (caught, err error) {
 // IsCatchable reports whether err is a result of the statement and its data. Any other error is a signal of the server:
 // a handler would turn it into a result that depends on a fault, on the load, or on where the statement runs.
 func (x *Executor) IsCatchable(err error) bool {
-	_, isConflict := errors.AsType[*kv.ConflictError](err)
 	_, absenceError := x.GetConnection()
-	if err == nil || isConflict || errors.Is(err, absenceError) || errors.Is(err, context.Cause(x.Context.Ctx)) {
+	if err == nil || errors.Is(err, absenceError) || errors.Is(err, context.Cause(x.Context.Ctx)) {
 		return false
 	}
 	origin := pgerror.GetOrigin(err)

@@ -169,6 +169,17 @@ func TestNestedConflictRetriesTheOuterStatement(t *testing.T) {
 	})
 }
 
+// The client has seen the block's first result, so the server cannot retry the conflict.
+func TestHandlerDoesNotCatchTheConflictOfABlock(t *testing.T) {
+	forEachStore(t, func(t *testing.T, connect func() *pgx.Conn) {
+		connection, other := connect(), connect()
+		servertest.Execute(t, connection, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
+		servertest.Execute(t, connection, "BEGIN; SELECT n FROM t WHERE id = 1")
+		servertest.Execute(t, other, "UPDATE t SET n = 5")
+		checkResults(t, connection, [][2]string{{"SELECT try_run('UPDATE t SET n = n * 2 WHERE id = 1 RETURNING n')", "40001"}})
+	})
+}
+
 func TestStatementTimeoutEndsNestedStatementsDespiteAHandler(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hooks.Store(t.Name(), func() { time.Sleep(time.Second) })
