@@ -8,5 +8,6 @@ The check named the sequence, but did not advance it, because an explicit key ne
 **Fix.** The check runs a conditional `setval` to the last kept value. Only if that takes over half of the remaining values does it leave the decision to the operator.
 
 **What remains.** Values that are drawn before the check, and sequences without an owning column. The check must scan the table, which may be in a region that is still lost.
+`TestPartialRecoveryStillGivesRepeatedValuesOfAnUnownedSequence` shows the second case. Following the defaults of columns would miss the values that clients and triggers draw.
 
 **Test.** `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`.

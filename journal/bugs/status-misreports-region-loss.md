@@ -16,6 +16,8 @@ The same report had four smaller faults:
 | A cut-off node showed its own staleness as the lag of healthy regions, and hid the jobs | Both are marked as unknown |
 | Any role saw the tables of all databases | Those of a database without `CONNECT` are only counted |
 
+**What remains.** A failing archive raises no problem (`TestFailingArchiveStillGivesNoProblem`). A job keeps its last error after it has recovered, so its record cannot tell a current fault from a past one.
+
 **Tests.** `TestRegionListNamesTheTablesThatARecoveryCannotKeep` compares the list with the plan. The others are in `internal/status`.
 
 **Cost.** `regionsql.regions` asks every node, as `regionsql.ranges` does, and so takes up to 2 s while one is unresponsive.

@@ -13,11 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/testutil"
 )
 
 const removalHint = "if that is fixed, remove this test here and from docs/known-issues.md"
@@ -40,14 +36,7 @@ func TestArchiveStillContainsTemporaryRows(t *testing.T) {
 	connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
 	directory, secret := t.TempDir(), make([]byte, 64) // Compression leaves random bytes as they are.
 	rand.Read(secret)
-	sendRequest := func(request *jobspb.BackupRequest) {
-		encoded, err := proto.Marshal(request)
-		testutil.RequireNoError(t, err)
-		_, err = connection.PgConn().CopyFrom(t.Context(), bytes.NewReader(encoded), "COPY regionsql.backup_request FROM STDIN")
-		testutil.RequireNoError(t, err)
-	}
-	sendRequest(&jobspb.BackupRequest{Action: jobspb.BackupRequest_START_ARCHIVE, Location: &jobspb.Location{Url: "file://" + directory},
-		ArchiveSettings: &jobspb.ArchiveSettings{RetentionNanoseconds: int64(time.Hour), BaseIntervalNanoseconds: int64(time.Hour)}})
+	startArchive(t, connection, directory)
 	servertest.Execute(t, connection, "CREATE TEMP TABLE drafts (content bytea)")
 	servertest.WaitUntil(t, 2*time.Minute, func() error {
 		servertest.Execute(t, connection, fmt.Sprintf(`TRUNCATE drafts; INSERT INTO drafts VALUES ('\x%x')`, secret))

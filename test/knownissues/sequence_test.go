@@ -1,0 +1,46 @@
+//go:build knownissues
+
+package knownissues
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"regionsql/internal/clusterid"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
+)
+
+// Node 3 has the rows, but not the global entries that reserved their values, which exceed what the recovery skips.
+func TestPartialRecoveryStillGivesRepeatedValuesOfAnUnownedSequence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)"
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}})
+		connection := cluster.Connect(3)
+		recoverPartially := func(name string) {
+			_, err := cluster.Recover(t.Context(), 3, servertest.RecoverOptions{Name: name, AcceptsDataLoss: true, AcceptsPartialTransactions: true})
+			testutil.RequireNoError(t, err)
+		}
+		servertest.Execute(t, connection, `CREATE SEQUENCE numbers AS smallint;
+			CREATE TABLE invoices (amount int, owned smallserial, unowned smallint DEFAULT nextval('numbers'))`)
+		registry := cluster.GetServer(3).Placement().Registry
+		registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, ClusterEpoch: 1}) // It stops only the global replica.
+		servertest.Execute(t, cluster.Connect(1), insert)
+		time.Sleep(time.Second)
+		cluster.Kill(1, 2)
+		registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 2})
+		recoverPartially("global")
+		cluster.Wipe(1)
+		cluster.Wipe(2)
+		cluster.Restart(1, 2)
+		time.Sleep(10 * time.Second)
+		recoverPartially("us-east")
+		servertest.Execute(t, connection, insert)
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(DISTINCT owned) = 10000 FROM invoices")
+		if servertest.QueryValue[bool](t, connection, "SELECT count(DISTINCT unowned) = 10000 FROM invoices") {
+			t.Errorf("the unowned sequence returned 10000 distinct values, expected duplicates; %s", removalHint)
+		}
+	})
+}
