@@ -18,7 +18,7 @@ A write to a table whose rows a schema change is processing gets `55006`.
 
 **Regressions.** A model that reviewed the fix found that the cost above was incomplete. A trigger with a stable or immutable helper flushed for each row, which took 3.7 s for 300 rows at 10 ms.
 A read-only statement now defers the flush until it, or a statement within it, reads a written table or starts a subtransaction (`deferredFlush`).
-Skipping the flush for a plan without tables would have hidden the writes from the body of its loop. An expression that calls both a stable and a volatile routine still flushes.
+Skipping the flush for a plan without tables would have hidden the writes from the body of its loop. An expression that calls both a stable and a volatile routine defers it too.
 Also, `55006` came for an `ON UPDATE CASCADE` that no assigned column could cause. The check now needs a compiled writer of the table.
 The tests are `TestHelperThatReadsNoWrittenTableKeepsTheBatch`, `visibility.sql` and `differences.sql`.
 

@@ -103,7 +103,9 @@ func TestHelperThatReadsNoWrittenTableKeepsTheBatch(t *testing.T) {
 		store, connection := openDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, name text, slug text); CREATE TABLE prefixes (prefix text);
 			CREATE FUNCTION make_slug(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT string_agg(word, '-') FROM regexp_split_to_table($1, ' ') word $$;
 			CREATE FUNCTION get_prefix() RETURNS text STABLE LANGUAGE sql AS 'SELECT max(prefix) FROM prefixes';
-			CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.slug := concat(get_prefix(), make_slug(NEW.name)); RETURN NEW; END';
+			CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)';
+			CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				NEW.slug := concat(get_prefix(), make_slug(NEW.name)); NEW.name := fold_case(get_prefix()); RETURN NEW; END $$;
 			CREATE TRIGGER set_slug BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION set_slug()`)
 		if count := countGets(t, store, connection, "INSERT INTO items SELECT generate_series(1, 100), 'red shoe'"); count > 10 {
 			t.Errorf("%d point requests for 100 rows, expected at most 10", count)

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
 )
 
-// deferredFlush is the exec.WriteBuffer of a read-only nested statement, and of those within it, while the outer statement
-// keeps its writes buffered. The first of them that reads a table of those writes flushes them.
+// deferredFlush is the exec.WriteBuffer of a nested query, and of the statements within it, while the outer statement
+// keeps its writes buffered. The first of them that writes, or that reads a table of those writes, flushes them.
 type deferredFlush struct {
 	exec.WriteBuffer
 	executor *Executor
@@ -30,9 +32,20 @@ func (d *deferredFlush) FlushForNestedStatement() error {
 	c.Txn.SetVisibleWrites(d.visibleWrites)
 	defer func() {
 		d.executor.outerFrames[d.frameIndex], c.Frame = c.Frame, inner
-		c.Txn.SetVisibleWrites(c.Txn.Savepoint())
+		// The outer statement sees more writes now if it has deferred a flush itself.
+		d.visibleWrites = c.Txn.SetVisibleWrites(c.Txn.Savepoint())
 	}()
 	return c.FlushWrites()
+}
+
+// mayDeferFlush reports whether compiled can start while writes holds rows. In a volatile routine that applies only to
+// a query without a table that calls a stable function, which is how an expression with such a call may run.
+func mayDeferFlush(volatility builtin.Volatility, compiled *exec.Statement, writes exec.WriteBuffer) bool {
+	if volatility != builtin.Volatile {
+		return !readsWrittenTable(compiled, writes)
+	}
+	isStable := func(routine *schema.Routine) bool { return routine.Volatility == "stable" }
+	return compiled.Command == "SELECT" && !compiled.Writes && len(compiled.Accesses) == 0 && slices.ContainsFunc(compiled.Routines, isStable)
 }
 
 // readsWrittenTable reports whether compiled itself accesses a table for which writes may hold rows.

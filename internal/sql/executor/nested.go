@@ -95,10 +95,10 @@ func (x *Executor) runInNewFrame(volatility builtin.Volatility, compiled *exec.S
 				}
 			}
 		}
-	} else if volatility != builtin.Volatile && c.Writes != nil && c.ReadView == nil && !readsWrittenTable(compiled, c.Writes) {
-		visibleWrites := c.Txn.SetVisibleWrites(c.Txn.Savepoint())
-		defer c.Txn.SetVisibleWrites(visibleWrites)
-		inner.Writes = &deferredFlush{WriteBuffer: c.Writes, executor: x, frameIndex: len(x.outerFrames), visibleWrites: visibleWrites}
+	} else if c.Writes != nil && c.ReadView == nil && mayDeferFlush(volatility, compiled, c.Writes) {
+		deferred := &deferredFlush{WriteBuffer: c.Writes, executor: x, frameIndex: len(x.outerFrames)}
+		inner.Writes, deferred.visibleWrites = deferred, c.Txn.SetVisibleWrites(c.Txn.Savepoint())
+		defer func() { c.Txn.SetVisibleWrites(deferred.visibleWrites) }()
 	} else {
 		if err := c.FlushWrites(); err != nil {
 			return err

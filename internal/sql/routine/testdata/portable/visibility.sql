@@ -65,8 +65,22 @@ INSERT INTO bookings (id) SELECT generate_series(14, 20)
 --> NOTICE: 15
 --> NOTICE: 16
 --> INSERT 0 7
+-- Beside a volatile call it sees the earlier rows of the outer statement, but not the row of that call.
+CREATE FUNCTION count_in_volatile() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count_within_query(0); END';
+  CREATE FUNCTION insert_booking(int) RETURNS bigint LANGUAGE sql AS 'INSERT INTO bookings (id) VALUES ($1) RETURNING 0';
+  CREATE OR REPLACE FUNCTION check_capacity() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    IF NEW.id < 33 THEN RAISE NOTICE '%', ARRAY[count_in_volatile(), count_stable()];
+    ELSIF NEW.id < 99 THEN RAISE NOTICE '%', ARRAY[insert_booking(NEW.id + 99), count_stable(), count_in_volatile(), count_stable()]; END IF;
+    RETURN NEW; END $$
+--> CREATE FUNCTION
+INSERT INTO bookings (id) SELECT generate_series(31, 34)
+--> NOTICE: {17,17}
+--> NOTICE: {18,18}
+--> NOTICE: {0,19,20,19}
+--> NOTICE: {0,21,22,21}
+--> INSERT 0 4
 DELETE FROM bookings WHERE id > 10
---> DELETE 7
+--> DELETE 13
 DROP VIEW all_bookings
 --> DROP VIEW
 DROP TRIGGER check_capacity ON bookings
