@@ -65,3 +65,17 @@ func RunTransaction(ctx context.Context, session Session, options TxnOptions, bo
 	return pgerror.New(pgerrcode.SerializationFailure, "could not serialize access in %d attempts",
 		maxTransactionAttempts)
 }
+
+type visibilityObserverKey struct{}
+
+// WithVisibilityObserver makes Txn.Commit call observe if it has to wait for another region while its writes are already visible.
+func WithVisibilityObserver(ctx context.Context, observe func()) context.Context {
+	return context.WithValue(ctx, visibilityObserverKey{}, observe)
+}
+
+// ReportVisibility calls the function of WithVisibilityObserver, if ctx has one.
+func ReportVisibility(ctx context.Context) {
+	if observe, isSet := ctx.Value(visibilityObserverKey{}).(func()); isSet {
+		observe()
+	}
+}

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/sqltxn"
 	"regionsql/internal/sql/subscription"
 	"regionsql/internal/sql/types"
@@ -105,7 +107,22 @@ func listSubscribedTableRows(s *Session, described *schema.Subscription, status 
 }
 
 // applySession implements subscription.Session.
-type applySession struct{ *backgroundSession }
+type applySession struct {
+	*backgroundSession
+	// plans were compiled with planCatalog. Their keys describe dml.KeyedChanges without its rows.
+	plans       map[string]*changePlan
+	planCatalog *schema.Catalog
+}
+
+// maxChangePlans bounds applySession.plans, since the updates of a table can assign many sets of columns.
+const maxChangePlans = 256
+
+// changePlan applies the rows that changes has when it runs.
+type changePlan struct {
+	executor.Plan
+	changes dml.KeyedChanges
+	locks   []sessionlock.Lock
+}
 
 func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string, mayHaveOrphans func(schema.OID) bool) (subscription.Session, error) {
 	login, err := e.StartLogin(ctx, parameters)
@@ -119,28 +136,46 @@ func (e *Engine) openApplySession(ctx context.Context, parameters map[string]str
 	}
 	s.execution.SkipsForeignKeys, s.execution.MayHaveOrphans = true, mayHaveOrphans
 	s.executor.ConfineRoutines()
-	return &applySession{newBackgroundSession(ctx, s, output)}, nil
+	return &applySession{backgroundSession: newBackgroundSession(ctx, s, output)}, nil
 }
 
 func (a *applySession) Run(statement string) (int64, error) {
 	return a.runRequest(func() error { return a.RunQuery(statement) })
 }
 
+func (a *applySession) findChangePlan(x *executor.Executor, changes dml.KeyedChanges) (_ *changePlan, err error) {
+	catalog := x.Txn.Schema.Catalog
+	if a.planCatalog != catalog || len(a.plans) >= maxChangePlans {
+		a.plans, a.planCatalog = map[string]*changePlan{}, catalog
+	}
+	changes.Rows = nil
+	key := fmt.Sprintf("%d %#v", x.Settings.GetUser(), changes)
+	if cached := a.plans[key]; cached != nil {
+		return cached, nil
+	}
+	compiled := &changePlan{changes: changes}
+	if compiled.Statement, err = dml.CompileKeyedChanges(*x.NewEnvironment(""), &compiled.changes); err != nil {
+		return nil, err
+	} else if err := plan.CheckPrivileges(catalog, x.Settings.GetUser(), compiled.Statement); err != nil {
+		return nil, err
+	}
+	compiled.locks, a.plans[key] = sqltxn.ListPlanLocks(catalog, compiled.Statement), compiled
+	return compiled, nil
+}
+
 func (a *applySession) ApplyChanges(changes *dml.KeyedChanges) error {
 	return a.RunStatement("-- subscription "+changes.Command, func(x *executor.Executor) error {
-		catalog := x.Txn.Schema.Catalog
-		compiled, err := dml.CompileKeyedChanges(*x.NewEnvironment(""), changes)
-		if err == nil {
-			err = plan.CheckPrivileges(catalog, x.Settings.GetUser(), compiled)
-		}
+		compiled, err := a.findChangePlan(x, *changes)
 		if err != nil {
 			return x.Txn.RetryOnFreshSchema(err)
-		} else if err := x.Txn.UseTables(sqltxn.ListPlanLocks(catalog, compiled)); err != nil {
+		} else if err := x.Txn.UseTables(compiled.locks); err != nil {
 			return err
 		} else if err := x.Txn.Schema.CheckUse(); err != nil {
 			return err
 		}
-		_, err = x.Run(executor.Frame{}, &executor.Plan{Statement: compiled}, nil, executor.SinkFunc(func([]types.Value) error { return nil }))
+		compiled.changes.Rows = changes.Rows
+		defer func() { compiled.changes.Rows = nil }()
+		_, err = x.Run(executor.Frame{}, &compiled.Plan, nil, executor.SinkFunc(func([]types.Value) error { return nil }))
 		return err
 	})
 }

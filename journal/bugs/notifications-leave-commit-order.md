@@ -4,9 +4,10 @@
 
 **Cause.** Notifications entered the outbox when their commit returned. A region-durable commit is visible a round trip earlier.
 
-**Fix.** A finished commit is held until each notifying commit that overlapped it has finished, and they are published by commit timestamp.
-The order in which commits begin would be simpler, but an update can take its lock within the commit.
+**Fix.** Once a notifying commit is visible and waits for another region, the notifications of later commits are held until it has finished. They are published by commit timestamp.
 
-**Cost.** A slow notifying commit delays the node's later notifications, but not their commits. Once 32 MiB wait, its listeners fail instead.
+**Failed attempt.** The first fix held them from the start of every notifying commit. A model that reviewed it showed that a commit can wait for a row lock, so one idle session withheld all notifications of a node.
 
-**Tests.** `TestNotificationsKeepTheOrderOfCommits`, `TestStalledCommitBoundsHeldNotifications`.
+**Cost.** That wait for another region delays the node's later notifications, but not their commits. Once 32 MiB wait, its listeners fail instead.
+
+**Tests.** `TestNotificationsKeepTheOrderOfCommits`, `TestUnfinishedCommitDelaysNoNotification`, `TestStalledCommitBoundsHeldNotifications`.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -212,5 +213,30 @@ func TestOrderlyRestartWaitsForADistantListener(t *testing.T) {
 			expectNotification(t, listener, fmt.Sprintf("%7900d", number))
 		}
 		expectNotification(t, listener, "timeout")
+	})
+}
+
+// The commit of a global row cannot finish while its node is cut off, and is not visible.
+func TestUnfinishedCommitDelaysNoNotification(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		waiter, sender, listener := cluster.Connect(3), cluster.Connect(3), connectListener(t, cluster, 3)
+		servertest.Execute(t, waiter, "CREATE TABLE prices (id int PRIMARY KEY) WITH (locality = 'global')")
+		servertest.Execute(t, waiter, "BEGIN; INSERT INTO prices VALUES (1); NOTIFY prices")
+		servertest.Execute(t, sender, "BEGIN; NOTIFY jobs, 'later'")
+		var committer sync.WaitGroup
+		defer committer.Wait()
+		var isFinished atomic.Bool
+		cluster.Isolate(3)
+		committer.Go(func() {
+			_, _ = waiter.Exec(t.Context(), "COMMIT") // Its outcome does not matter.
+			isFinished.Store(true)
+		})
+		time.Sleep(10 * time.Millisecond)
+		servertest.Execute(t, sender, "COMMIT")
+		if expectNotification(t, listener, "later"); isFinished.Load() {
+			t.Error("the notification has waited for the other commit")
+		}
 	})
 }

@@ -140,6 +140,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		}
 		err := t.readAtCommit(effects.Timestamp)
 		if err == nil && effects.Kind == kv.LocalCommit && t.durability.isRequired {
+			kv.ReportVisibility(ctx)
 			return c.awaitDurableCommit(t, effects.Timestamp)
 		}
 		return err

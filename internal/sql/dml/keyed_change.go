@@ -26,7 +26,8 @@ type KeyedChanges struct {
 // KeyedRow has the texts of KeyColumns and of Columns, in which nil is NULL.
 type KeyedRow struct{ Key, Values [][]byte }
 
-// CompileKeyedChanges returns a statement that fails unless it finds another row for each update or deletion.
+// CompileKeyedChanges returns a statement that fails unless it finds another row for each update or deletion. Each execution
+// reads changes.Rows again.
 func CompileKeyedChanges(environment plan.Environment, changes *KeyedChanges) (*exec.Statement, error) {
 	name := &pg_query.RangeVar{Schemaname: changes.Namespace, Relname: changes.Table}
 	environment.CompileMutation = func(scope *plan.Scope, _ *pg_query.Node) (*plan.Mutation, error) {

@@ -7,8 +7,8 @@ import (
 	"regionsql/internal/hlc"
 )
 
-// A commit can be visible long before it returns, as when it waits for another region. So the notifications of a finished
-// commit are held until each notifying commit that overlapped it has finished too, and enter the outbox by commit timestamp.
+// A region-durable commit is visible long before it returns. So the notifications of a finished commit are held until each
+// notifying commit that was visible by then has finished too, and enter the outbox by commit timestamp.
 
 // Commit is the commit of a transaction with notifications.
 type Commit struct {
@@ -37,7 +37,7 @@ func (c *Commit) measureBytes() (byteCount int) {
 	return byteCount
 }
 
-// BeginCommit precedes the commit of a transaction with notifications. The caller must call Finish or Cancel.
+// BeginCommit is called once a commit with notifications is visible, or may be. The caller must call Finish.
 func (h *Hub) BeginCommit(notifications []Notification) *Commit {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -61,15 +61,6 @@ func (c *Commit) Finish(timestamp hlc.Timestamp, isUncertain bool) {
 	order.held, order.heldBytes = slices.Insert(order.held, index, c), order.heldBytes+c.measureBytes()
 	order.latestTimestamp = max(order.latestTimestamp, c.timestamp)
 	h.endCommitLocked(c)
-}
-
-// Cancel does nothing after Finish. Otherwise it discards the notifications.
-func (c *Commit) Cancel() {
-	if c.finishNumber == 0 {
-		c.hub.mutex.Lock()
-		defer c.hub.mutex.Unlock()
-		c.hub.endCommitLocked(c)
-	}
 }
 
 // endCommitLocked publishes the commits that have waited only for ended.

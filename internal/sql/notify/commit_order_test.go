@@ -15,7 +15,7 @@ func TestStalledCommitBoundsHeldNotifications(t *testing.T) {
 		hub.NewListener(0, func(error) { failedChannels = append(failedChannels, channel) }).Listen(channel)
 	}
 	stalled := hub.BeginCommit([]Notification{{Channel: "stalled"}})
-	defer stalled.Cancel()
+	defer stalled.Finish(0, false)
 	large := slices.Repeat([]Notification{{Channel: "other", Payload: strings.Repeat("x", MaxPayloadBytes)}}, 2000)
 	for range 2 {
 		if hub.BeginCommit(large).Finish(0, false); hub.GetQueueUsage() > 0 {

@@ -9,7 +9,9 @@
 package sqltxn
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -245,35 +247,48 @@ func (t *Transaction) EndBlock() { t.phase = Implicit }
 
 // CommitTxn commits the kv.Txn, if there is one. The caller has verified the deferred keys, and calls FinishCommit.
 func (t *Transaction) CommitTxn() error {
-	n := &t.Notifications
-	var notifying *notify.Commit
-	if len(n.notifications) > 0 {
-		notifying = t.node.Notifications.BeginCommit(n.notifications)
-		defer func() {
-			if t.isCommitting { // A panic has left the outcome unknown.
-				notifying.Finish(0, true)
-			}
-			notifying.Cancel()
-		}()
+	if len(t.Notifications.notifications) > 0 {
+		return t.commitWithNotifications()
 	}
-	hasTxn := t.HasSnapshot()
-	err := t.commitWrites()
+	err := t.commitWrites(t.execution.Ctx)
+	if err == nil {
+		t.Notifications.applyChannelChanges()
+		t.Notifications.rollBackTo(notificationMark{})
+	}
+	return err
+}
+
+// commitWithNotifications holds back those of other sessions only once its writes are visible, so never while it waits for a lock.
+func (t *Transaction) commitWithNotifications() error {
+	n, hasTxn := &t.Notifications, t.HasSnapshot()
+	beginDelivery := sync.OnceValue(func() *notify.Commit { return t.node.Notifications.BeginCommit(n.notifications) })
+	defer func() {
+		if t.isCommitting { // A panic has left the outcome unknown.
+			beginDelivery().Finish(0, true)
+		}
+	}()
+	isVisible := false
+	err := t.commitWrites(kv.WithVisibilityObserver(t.execution.Ctx, func() {
+		isVisible = true
+		beginDelivery()
+	}))
 	if err == nil {
 		n.applyChannelChanges()
-	} else if pgerror.GetCode(err) != pgerrcode.StatementCompletionUnknown {
+	} else if !isVisible && pgerror.GetCode(err) != pgerrcode.StatementCompletionUnknown {
 		return err
 	}
-	if notifying != nil && hasTxn { // A listener that reads after a notification sees its commit.
-		notifying.Finish(t.countedStats.CommitTimestamp, err != nil)
-	} else if notifying != nil {
-		notifying.Finish(0, err != nil)
+	var timestamp hlc.Timestamp
+	if hasTxn {
+		timestamp = t.countedStats.CommitTimestamp
 	}
+	// A listener that reads after a notification sees its commit.
+	beginDelivery().Finish(timestamp, err != nil)
 	n.rollBackTo(notificationMark{})
 	return err
 }
 
-func (t *Transaction) commitWrites() error {
-	ctx, txn := t.execution.Ctx, t.execution.Txn
+func (t *Transaction) commitWrites(ctx context.Context) error {
+	txn := t.execution.Txn
 	if txn == nil {
 		return t.Locks.CheckBeforeCommit(ctx, nil, kv.StatementOptions{})
 	}
