@@ -251,7 +251,7 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	if c.state == stateTrusted {
 		if isOutlier || c.isRefutedLocked(votes) {
 			c.distrustLocked(stateExceeded)
-		} else if c.isBehindQuorum.Load() && c.countVotesLocked(base, false).exceeded == 0 && !c.lacksQuorumLocked() {
+		} else if c.isBehindQuorum.Load() && c.hasQuorum(c.listAgreeingPeersLocked(base)) {
 			c.quorumBase = c.stepBase // The other clocks have stepped back too.
 			c.isBehindQuorum.Store(false)
 		}

@@ -502,3 +502,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Loops over input ignored a cancellation](loops-ignore-cancellation.md) | Domain checks, text search, GIN entries and `format` poll |
 | [A backup's key and credentials stayed on every disk](backup-secrets-stay-on-disks.md) | The record has them sealed, with a key that each node erases |
 | [A receipt took unreplicated rows to other regions](receipt-exports-unreplicated-rows.md) | Such a reply is not logged |
+| [An update that changed no value filled the disks of its voters](operation-records-fill-the-disk.md) | Operation records that hold a row count as growth |

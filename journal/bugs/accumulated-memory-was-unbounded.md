@@ -17,3 +17,6 @@
 one group has its former bound. A transaction locks at most about 600 rows in a group for each MiB of the limit.
 
 **Tests.** `TestLargestLockOwnerIsRefusedFirst`, `TestUnflushedVersionsStayWithinTheirBudget`, `TestStreamsShareTheirReadAhead`, `TestExportedSnapshotsAreLimited`.
+
+**A regression.** A model that tested this fix found that steady writes above half of a group's budget kept its bulk transactions and moves waiting: an `UPDATE` took 107 s instead of 0.4 s.
+Those now have an eighth of the budget however much the others use (`TestSteadyWritesStarveNoBulkTransaction`).

@@ -12,7 +12,10 @@ The clock knew that it was behind the quorum, but that only turned bounded-stale
 **Cost.** None in availability beyond the 3 s for which a cut-off region serves fresh reads. A recovery of the global group on such nodes needs corrected clocks or a restart.
 
 **Tests.** `TestS24StepBackInACutRevivesNoReadLease`. `TestMinorityConfirmsCorrectionOfItsStepBack` had accepted service after the step back, and now requires the refusal.
-`TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock` accepts its `58R01` at the login too.
+`TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock` connects before that step, since a login is refused too.
+
+A model that tested the fix found that the state outlasted the cut while any one peer had a wrong clock. It now ends once a quorum agrees
+(`TestHealedRegionServesAfterACommonStepBackThatOneNodeHasMissed`).
 
 **Remaining, seen once.** If instead the connected majority steps forward just after the cut, it stops waiting for the leases early: a read was stale for 0.25 s.
 That is the documented case of an offset between nodes that cannot reach each other.

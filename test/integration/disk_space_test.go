@@ -56,6 +56,8 @@ func TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups(t *testing.T) {
 		expectDiskFull(t, local, 3, "INSERT INTO east VALUES (0)")
 		expectDiskFull(t, remote, 3, "INSERT INTO everywhere VALUES (0)")
 		servertest.Execute(t, local, "INSERT INTO west VALUES (0)")
+		servertest.Execute(t, local, "CREATE PUBLICATION changes FOR TABLE east")
+		expectDiskFull(t, local, 3, "UPDATE east SET id = id") // Its operation records hold the rows.
 		servertest.Execute(t, local, "DELETE FROM east WHERE id > 1")
 		servertest.WaitUntilTrue(t, local, 0, "SELECT count(*) = 1 FROM east")
 		cluster.Kill(3)

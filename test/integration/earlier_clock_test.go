@@ -192,6 +192,7 @@ func TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock(t *testing.T) {
 				writer := cluster.Connect(5)
 				servertest.Execute(t, writer, "CREATE TABLE products (id int PRIMARY KEY) WITH (locality = 'global')")
 				time.Sleep(2 * time.Second)
+				reader := cluster.Connect(1)
 				cluster.Isolate(1, 2)
 				cutTime := time.Now()
 				cluster.skew, cluster.reboots = test.skew, test.reboots
@@ -208,11 +209,10 @@ func TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock(t *testing.T) {
 				if test.skew == 0 {
 					bound = "30s"
 				}
-				reader, err := cluster.TryConnect(t.Context(), 1)
-				if err == nil {
-					defer reader.Close(t.Context())
-					_, err = reader.Exec(t.Context(), "/*+ max_staleness("+bound+") */ SELECT count(*) FROM products", pgx.QueryExecModeSimpleProtocol)
+				if test.restartedNodes != nil {
+					reader = cluster.Connect(1)
 				}
+				_, err := reader.Exec(t.Context(), "/*+ max_staleness("+bound+") */ SELECT count(*) FROM products", pgx.QueryExecModeSimpleProtocol)
 				if test.skew == 0 && err != nil || test.skew != 0 && !strings.Contains(fmt.Sprint(err), "58R01") {
 					t.Errorf("the read with a bound of %s and a skew of %v ended with %v", bound, test.skew, err)
 				}
@@ -244,5 +244,24 @@ func TestS24StepBackInACutRevivesNoReadLease(t *testing.T) {
 		cluster.clocks[1].SetSkew(0)
 		cluster.clocks[2].SetSkew(0)
 		servertest.WaitUntilTrue(t, reader, time.Minute, "SELECT count(*) = 1 FROM products")
+	})
+}
+
+func TestHealedRegionServesAfterACommonStepBackThatOneNodeHasMissed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{})
+		cluster.Isolate(7, 8, 9)
+		for id, clock := range cluster.clocks {
+			if id != 6 {
+				clock.SetSkew(-time.Second)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		cluster.Network.Heal()
+		time.Sleep(20 * time.Second)
+		for _, id := range cluster.ListNodes("eu-west") {
+			servertest.Execute(t, cluster.Connect(id), "SELECT FROM stock")
+		}
 	})
 }

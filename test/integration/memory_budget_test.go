@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -137,5 +138,28 @@ func TestDeletionOnAFullDiskInvalidatesItsFeeds(t *testing.T) {
 		if unflushedBytes := service.Host.CountUnflushedBytes(); retainedBytes > 0 || unflushedBytes > 10<<10 {
 			t.Errorf("the node retains %d bytes and has %d unflushed ones, expected a flushed deletion", retainedBytes, unflushedBytes)
 		}
+	})
+}
+
+func TestSteadyWritesStarveNoBulkTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"east"}, Configure: func(_ clusterid.NodeID, config *server.Config) {
+			config.MemoryLimitBytes, config.TransactionMemoryBytes = budgetedLimitBytes, 64<<10
+		}})
+		steady, bulk := cluster.Connect(1), cluster.Connect(2)
+		servertest.Execute(t, steady, "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (0, '')")
+		var isDone atomic.Bool
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer isDone.Store(true)
+		writer.Go(func() {
+			for i := 0; !isDone.Load(); i++ {
+				servertest.Execute(t, steady, "UPDATE t SET body = repeat('x', 15000) || $1::int WHERE id = 0", i)
+				time.Sleep(16 * time.Millisecond)
+			}
+		})
+		time.Sleep(10 * time.Second)
+		servertest.Execute(t, bulk, "SET statement_timeout = '30s'")
+		servertest.Execute(t, bulk, "INSERT INTO t SELECT generate_series(1, 10000), 'small'")
 	})
 }

@@ -68,7 +68,7 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 	m.lastMoveStep = step.Position
 	m.lastMoveStepAt = step.timestamp
 	m.released = nil
-	m.Versions.InstallMoved(step.Writes, step.timestamp)
+	m.InstallInBackground(step.timestamp, func() { m.Versions.InstallMoved(step.Writes, step.timestamp) })
 	switch step.Step {
 	case protocol.MoveRelease:
 		m.ReleaseSpan(step.Span, step.timestamp)

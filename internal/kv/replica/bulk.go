@@ -34,7 +34,7 @@ func (s *State) applyStage(command *stageCommand) {
 		key := protocol.GetStagingKey(command.Txn, command.FirstChunkNumber+i)
 		writes[i] = protocol.Write{Key: key, Changed: kvrow.AllColumns, Value: chunk}
 	}
-	s.Versions.Install(writes, command.timestamp, command.timestamp)
+	s.InstallInBackground(command.timestamp, func() { s.Versions.Install(writes, command.timestamp, command.timestamp) })
 }
 
 // tagCommand precedes a command that was preloaded. It has no effect on the state.
@@ -50,9 +50,32 @@ func (s *State) AppendPreloadTag(tag []byte) {
 	}
 }
 
+// backgroundUse is what bulk transactions and moves have added to the recent versions, since all earlier ones were flushed.
+type backgroundUse struct {
+	byteCount     int
+	lastTimestamp hlc.Timestamp
+}
+
+// InstallInBackground calls install, which adds versions at timestamp for a bulk transaction or a move.
+func (s *State) InstallInBackground(timestamp hlc.Timestamp, install func()) {
+	previousBytes := s.Versions.ByteCount()
+	install()
+	s.background = backgroundUse{s.countBackgroundBytes() + s.Versions.ByteCount() - previousBytes, timestamp}
+}
+
+func (s *State) countBackgroundBytes() int {
+	if s.background.lastTimestamp <= s.Versions.GetFlushed() {
+		return 0
+	}
+	return s.background.byteCount
+}
+
 // HasBackgroundMemory reports whether a bulk transaction or a move may add versions. They leave half of
-// the memory to other transactions.
-func (s *State) HasBackgroundMemory() bool { return s.Versions.ByteCount() <= s.getVersionLimit()/2 }
+// the memory to other transactions, and have an eighth of it however much those use.
+func (s *State) HasBackgroundMemory() bool {
+	limit := s.getVersionLimit()
+	return s.Versions.ByteCount() <= limit/2 || s.countBackgroundBytes() <= limit/8
+}
 
 // AcceptsRun reports whether the group has room for a run that contains key.
 func (s *State) AcceptsRun(key []byte) bool {

@@ -118,7 +118,8 @@ type State struct {
 	// Leader is nil unless this replica is leading.
 	Leader *Leader
 
-	machine Machine
+	machine    Machine
+	background backgroundUse
 	// spareProposals has empty slices for DecodeEntry and TakeEntry to reuse. They never overlap.
 	spareProposals [][]Proposal
 	replies        []Reply

@@ -31,12 +31,12 @@ func (g *Gateway) SetFullDisks(nodes []clusterid.NodeID) {
 	}
 }
 
-// isGrowth is false for deletions, deltas that only add to integers, operation records and the cluster's own rows,
+// isGrowth is false for deletions, operation records without a row, deltas that only add to integers and the cluster's own rows,
 // which the disk's reserve is for.
 func isGrowth(write *protocol.Write) bool {
 	storesValues := write.Kind == protocol.Replace && len(write.Value) > 0 ||
 		write.Kind == protocol.Add && write.Value.HasAssignments()
-	return storesValues && !kvkey.GetIndexID(write.Key).IsInternal() && !kvkey.IsOperationRecord(write.Key)
+	return storesValues && !kvkey.GetIndexID(write.Key).IsInternal()
 }
 
 // checkGrowth returns 53100 if write would add data to a full disk.
