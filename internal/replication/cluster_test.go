@@ -42,6 +42,8 @@ type cluster struct {
 	topology  *topology.Topology
 	nodes     map[clusterid.NodeID]*testNode
 	histories map[clusterid.GroupID]*history
+	// dropsUnsyncedData makes a crash lose all unsynced data, instead of a random part.
+	dropsUnsyncedData bool
 }
 
 type testNode struct {
@@ -191,6 +193,9 @@ func (n *testNode) delayTableSync(operation errorfs.Op) error {
 
 // copyDisk returns the disk as a power loss would leave it: with a random part of the unsynced writes.
 func (c *cluster) copyDisk(id clusterid.NodeID) *vfs.MemFS {
+	if c.dropsUnsyncedData {
+		return c.nodes[id].disk.CrashClone(vfs.CrashCloneCfg{})
+	}
 	return c.nodes[id].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(2) * 50, RNG: c.random})
 }
 

@@ -13,6 +13,18 @@ func (c *cluster) hasPostponedEntries(id clusterid.NodeID) (hasEntries bool) {
 	return hasEntries
 }
 
+// crashAfterCommitWithoutHolder commits an entry that node 3 lacks, so only the disk of node 1 has it for the next election.
+func crashAfterCommitWithoutHolder(c *cluster) {
+	c.nodes[3].syncDelay.Store(int64(time.Second))
+	c.write(regionalGroup, 1, 10)
+	c.crash(1, 2, 3, 4)
+	c.nodes[1].syncDelay.Store(0)
+	c.nodes[3].syncDelay.Store(0)
+	c.start(1, 3)
+	c.write(regionalGroup, 1, 10)
+	c.start(2, 4)
+}
+
 // The history of the cluster fails the test if a replica applies another entry at the index of an acknowledged one.
 // With a small clock bound, the lease of a stalled holder expires before the tick at which the leader syncs.
 func TestS12PowerLossKeepsCommitsWhoseSyncTheLeaderHasPostponed(t *testing.T) {
@@ -31,14 +43,12 @@ func TestS12PowerLossKeepsCommitsWhoseSyncTheLeaderHasPostponed(t *testing.T) {
 			c.write(regionalGroup, 1, 10)
 			c.start(2, 4)
 		},
-		"all, after the leader has committed without a holder": func(c *cluster) {
-			c.nodes[3].syncDelay.Store(int64(time.Second))
-			c.write(regionalGroup, 1, 10)
-			c.crash(1, 2, 3, 4)
-			c.nodes[3].syncDelay.Store(0)
-			c.start(1, 3)
-			c.write(regionalGroup, 1, 10)
-			c.start(2, 4)
+		"all, after the leader has committed without a holder": crashAfterCommitWithoutHolder,
+		// The leader's sync outlasts the holder's lease, wherever the write lies between two ticks.
+		"all, after a leader with a slow disk has committed without a holder": func(c *cluster) {
+			c.nodes[1].syncDelay.Store(int64(100 * time.Millisecond))
+			c.dropsUnsyncedData = true
+			crashAfterCommitWithoutHolder(c)
 		},
 	} {
 		for _, isFlushed := range []bool{false, true} {
