@@ -313,8 +313,13 @@ func TestArchiveExpiresOldFilesAndHasNoSecret(t *testing.T) {
 			t.Errorf("the archive has %d files, expected at most 90", len(paths))
 		}
 		for _, path := range paths {
-			if strings.Contains(string(backup.DecompressFile(t, path)), "hunter2") {
+			payload := string(backup.DecompressFile(t, path))
+			if strings.Contains(payload, "hunter2") {
 				t.Errorf("%s has the secret", path)
+			}
+			// Only the job's record has the URL. Its secrets are sealed, but not before cluster version 6.
+			if strings.Contains(payload, location.Url) {
+				t.Errorf("%s has the record of the job, with the URL %s", path, location.Url)
 			}
 		}
 		expectRestoredState(t, singleNode, location, states[len(states)-6])
