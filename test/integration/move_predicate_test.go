@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -46,25 +47,27 @@ func TestS30MoveKeepsTheConflictsOfFilteredScans(t *testing.T) {
 	}
 }
 
-// The deletions span the whole move, so some lie between its start and the first copy of their row.
+// The first copy follows the start of the move by at least two round trips. On the source's leader, a scan and its
+// deletion take one. So with two deletions in each round trip, one lies between the start and the first copy of its row.
 func TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy(t *testing.T) {
-	const scannerCount = 40
+	const scannerCount, roundTrip = 60, 50 * time.Millisecond
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		// The round trips make the move last for about half a second.
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, LocalRoundTrip: 20 * time.Millisecond})
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, LocalRoundTrip: roundTrip})
 		writer := cluster.Connect(localNode)
 		servertest.Execute(t, writer, createDoctors+"; INSERT INTO doctors SELECT ward, 1, true, 0 FROM generate_series(0, 100) ward")
+		leader := clusterid.NodeID(servertest.QueryValue[int](t, writer, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'doctors'"))
+		scanners, deleters := make([]*pgx.Conn, scannerCount), make([]*pgx.Conn, scannerCount)
+		for ward := range scanners {
+			scanners[ward], deleters[ward] = cluster.Connect(leader), cluster.Connect(leader)
+		}
 		target := servertest.QueryValue[int](t, writer, "SELECT regionsql.move_range('doctors', 0)")
-		scanners := make([]*pgx.Conn, scannerCount)
 		var clients sync.WaitGroup
 		for ward := range scanners {
-			scanner, deleter := cluster.Connect(localNode), cluster.Connect(localNode)
-			scanners[ward] = scanner
 			clients.Go(func() {
-				time.Sleep(time.Duration(ward) * 15 * time.Millisecond)
-				scanWard(t, scanner, ward)
-				servertest.Execute(t, deleter, fmt.Sprintf("DELETE FROM doctors WHERE ward = %d AND doctor = 1", ward))
+				time.Sleep(time.Duration(ward) * roundTrip / 2)
+				scanWard(t, scanners[ward], ward)
+				servertest.Execute(t, deleters[ward], fmt.Sprintf("DELETE FROM doctors WHERE ward = %d AND doctor = 1", ward))
 			})
 		}
 		clients.Wait()
