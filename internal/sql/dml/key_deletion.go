@@ -13,7 +13,8 @@ import (
 )
 
 // CompileKeyDeletion returns a DELETE, with its triggers and referential actions, of those rows at keys of the primary
-// index that matches accepts under their locks. It skips the rows that another transaction has locked.
+// index that matches accepts under their locks. It skips the rows that another transaction has locked. It needs no
+// USAGE on the schema of target.
 func CompileKeyDeletion(
 	environment plan.Environment, target *schema.Table, keys [][]byte, matches func(row []types.Value) bool,
 ) (*exec.Statement, error) {
@@ -31,6 +32,7 @@ func CompileKeyDeletion(
 		return mutation, nil
 	}
 	name := &pg_query.RangeVar{Schemaname: environment.Catalog.GetNamespace(target.Namespace).Name, Relname: target.Name}
+	environment.AuthorizedTarget = name
 	return plan.Compile(&environment, &pg_query.Node{Node: &pg_query.Node_DeleteStmt{DeleteStmt: &pg_query.DeleteStmt{Relation: name}}}, nil)
 }
 

@@ -33,3 +33,11 @@ func TestExpiryRunsNoTriggerOfAnUnrelatedOwner(t *testing.T) {
 		waitUntilTrue(t, connection, "SELECT count(*) = 0 FROM callers")
 	})
 }
+
+func TestExpiryNeedsNoUsageOnThePartitionsSchema(t *testing.T) {
+	runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, createTenantParent+"CREATE SCHEMA partitions; ALTER TABLE visits_1 SET SCHEMA partitions;"+setParentTTL)
+		waitUntilTrue(t, connection, "SELECT count(*) = 0 FROM app.visits")
+		waitUntilTrue(t, connection, "SELECT array_agg(name) = '{tenant}' FROM callers")
+	})
+}

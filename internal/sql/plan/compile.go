@@ -66,6 +66,8 @@ type Environment struct {
 	HasBoundCalls bool
 	// SkipsDomainChecks makes a cast to a domain one to its base type.
 	SkipsDomainChecks bool
+	// AuthorizedTarget, unless nil, is the name of a mutation's target that needs no USAGE on its schema.
+	AuthorizedTarget *pg_query.RangeVar
 	// isTableExpression is set for a default, check, key or condition, which a statement compiles but may never evaluate.
 	isTableExpression bool
 	// Statistics may be nil.

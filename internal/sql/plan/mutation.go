@@ -105,7 +105,11 @@ func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema
 		} else if s.isTransitionTable(name) {
 			s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `relation "%s" cannot be the target of a modifying statement`, name.Relname)
 		}
-		relation, err := s.Environment.NewResolver().ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
+		resolver := s.Environment.NewResolver()
+		if name == s.Environment.AuthorizedTarget {
+			resolver.User = schema.RootRoleOID
+		}
+		relation, err := resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
 		s.checkAt(name.Location, err)
 		s.RequirePrivilege(relation, privilege)
 		return relation
