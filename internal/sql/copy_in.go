@@ -104,7 +104,6 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
-	s.executor.SetWrittenTable(load.relation)
 	s.executor.GetTableStatistics(load.relation.OID).MarkUsed()
 	if err := s.txn.UseTables(sqltxn.ListInsertLocks(s.getCatalog(), load.relation)); err != nil {
 		return completion{}, err
@@ -124,6 +123,9 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
 	}
 	_, err = s.txn.Schema.RunWithoutRestart(func() (err error) {
+		if restore := s.executor.ConfineWrite(load.relation); restore != nil {
+			defer restore()
+		}
 		if err := load.loader.Start(); err != nil {
 			return err
 		}

@@ -10,44 +10,67 @@ type confinement struct {
 	isEnabled bool
 	// role is that of the tables that the outermost statement writes, or zero.
 	role schema.OID
+	// isWriting is set while ConfineWrite has made role the current_user.
+	isWriting bool
 }
 
-// ConfineRoutines makes triggers, and the routines that a table's expressions call, run as the table's owner.
+// ConfineRoutines makes the triggers and stored expressions of a table run as the table's owner.
 func (x *Executor) ConfineRoutines() { x.confinement.isEnabled = true }
 
-// SetWrittenTable precedes the rows that a statement writes to relation or its partitions.
-func (x *Executor) SetWrittenTable(relation *schema.Table) {
-	if !x.confinement.isEnabled || x.Context.Depth > 0 {
-		return
+// ConfineWrite precedes the rows that a statement writes to relation or its partitions, and follows the check of the
+// statement's own privileges. Until restore, which may be nil, their owner is the current_user of all expressions.
+func (x *Executor) ConfineWrite(relation *schema.Table) (restore func()) {
+	c := &x.confinement
+	if !c.isEnabled || c.isWriting || x.Call.Activation != nil {
+		return nil
 	}
 	catalog := x.Txn.Schema.Catalog
-	x.confinement.role = catalog.GetExpressionRole(relation)
+	c.role = catalog.GetExpressionRole(relation)
 	for _, partition := range catalog.ListDescendants(relation) {
-		if role := catalog.GetExpressionRole(partition); catalog.HasPrivilegesOf(x.confinement.role, role) {
-			x.confinement.role = role
+		if role := catalog.GetExpressionRole(partition); catalog.HasPrivilegesOf(c.role, role) {
+			c.role = role
 		}
+	}
+	if catalog.IsSuperuser(c.role) {
+		return nil
+	}
+	wasRestricted := x.Context.IsRestricted
+	restoreUser := x.Context.Host.DropPrivilegesTo(c.role)
+	// The statement itself may queue deferred triggers. ConfineCall restricts each routine.
+	x.Context.IsRestricted, c.isWriting = wasRestricted, true
+	return func() {
+		c.isWriting = false
+		restoreUser()
 	}
 }
 
-func (x *Executor) setWrittenTableOf(compiled *exec.Statement) {
+// confineStatement is ConfineWrite for the target of compiled, if that has one.
+func (x *Executor) confineStatement(compiled *exec.Statement) (restore func()) {
 	for _, access := range compiled.Accesses {
 		if access.View == nil && access.Privilege != "SELECT" {
-			x.SetWrittenTable(access.Table)
-			return
+			return x.ConfineWrite(access.Table)
 		}
 	}
+	return nil
 }
 
 // ConfineCall precedes a call of a trigger of relation, or of another routine if relation is nil. restore may be nil.
 func (x *Executor) ConfineCall(relation *schema.Table) (restore func()) {
-	role := x.confinement.role
+	role, host := x.confinement.role, x.Context.Host
 	if !x.confinement.isEnabled || x.Call.Activation != nil {
 		return nil
 	} else if relation != nil {
 		role = x.Txn.Schema.Catalog.GetExpressionRole(relation)
 	}
-	if role == 0 || x.Txn.Schema.Catalog.IsSuperuser(role) {
-		return nil
+	previous, endRestriction := x.Settings.ActingUser, func() {}
+	if x.confinement.isWriting && previous == x.confinement.role {
+		host.SetActingUser(0) // The trigger of a partition can have another role than ConfineWrite has chosen.
 	}
-	return x.Context.Host.DropPrivilegesTo(role)
+	if role != 0 && !x.Txn.Schema.Catalog.IsSuperuser(role) {
+		endRestriction = host.DropPrivilegesTo(role)
+	}
+	return func() {
+		endRestriction()
+		host.SetActingUser(previous)
+	}
 }

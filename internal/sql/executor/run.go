@@ -47,6 +47,11 @@ var rowMemoryPool = sync.Pool{New: func() any { return new(arena.Arena[byte]) }}
 
 // Run runs plan, which Open has returned, to its end.
 func (x *Executor) Run(frame Frame, plan *Plan, parameters []types.Value, sink Sink) (result Result, err error) {
+	if x.confinement.isEnabled {
+		if restore := x.confineStatement(plan.Statement); restore != nil {
+			defer restore()
+		}
+	}
 	c := &x.Context
 	c.AcceptsCommittedRow, c.RemoteReads = frame.CommitsNext && plan.Effects.Has(IsSingleUpdate), frame.RemoteReads
 	if frame.EncodesRows && plan.Effects.Has(RetainsNoRows) {
@@ -81,9 +86,6 @@ func drainCursor(cursor *exec.Cursor, sink Sink) error {
 // Start is Run for a caller that reads the rows at its own pace, and closes the cursor.
 func (x *Executor) Start(literalEnv *types.Env, compiled *exec.Statement, parameters []types.Value) (*exec.Cursor, error) {
 	x.Txn.HasAccessedTables = x.Txn.HasAccessedTables || len(compiled.Accesses) > 0
-	if x.confinement.isEnabled {
-		x.setWrittenTableOf(compiled)
-	}
 	x.Context.LiteralEnv = literalEnv
 	defer func() { x.Context.LiteralEnv = nil }()
 	return compiled.Start(&x.Context, parameters)

@@ -32,7 +32,7 @@ func (x *Executor) fireDeferredTriggers(modes exec.ConstraintModes) error {
 func (x *Executor) RunWithTruncateTriggers(tables []*schema.Table, truncate func() error) error {
 	fireTriggers := func(isBefore bool) (err error) {
 		for i := 0; i < len(tables) && err == nil; i++ {
-			err = dml.FireTruncateTriggers(x.NewEnvironment(""), &x.Context, tables[i], isBefore)
+			err = x.fireTruncateTriggers(tables[i], isBefore)
 		}
 		return err
 	}
@@ -46,4 +46,12 @@ func (x *Executor) RunWithTruncateTriggers(tables []*schema.Table, truncate func
 		}
 		return fireTriggers(false)
 	})
+}
+
+func (x *Executor) fireTruncateTriggers(relation *schema.Table, isBefore bool) error {
+	environment := x.NewEnvironment("")
+	if restore := x.ConfineWrite(relation); restore != nil {
+		defer restore()
+	}
+	return dml.FireTruncateTriggers(environment, &x.Context, relation, isBefore)
 }

@@ -20,3 +20,42 @@ func TestCodeOfATableRunsAsItsOwner(t *testing.T) {
 		f.checkRows("(SELECT name, source, count(*) FROM callers GROUP BY 1, 2)", "(tenant,check,2) (tenant,default,2) (tenant,early,2) (tenant,late,2)")
 	})
 }
+
+func TestBuiltinFunctionsOfATableRunAsItsOwner(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1)")
+		f.execute(f.subscriber, `CREATE ROLE tenant; CREATE TABLE events (operation text); GRANT ALL ON events TO tenant;
+			CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.events VALUES (TG_OP); RETURN NULL; END';
+			CREATE DOMAIN tenant_text AS text CHECK (current_user = 'tenant');
+			CREATE TABLE t (id int PRIMARY KEY CHECK (current_user = 'tenant'), note tenant_text, author name DEFAULT current_user,
+				serial_number serial, identity_number int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id);
+			CREATE SCHEMA partitions; CREATE TABLE partitions.t_1 PARTITION OF t DEFAULT; ALTER TABLE t OWNER TO tenant;
+			CREATE TRIGGER on_row AFTER INSERT OR UPDATE OR DELETE ON t FOR EACH ROW WHEN (current_user = 'tenant') EXECUTE FUNCTION record_event();
+			CREATE TRIGGER on_truncate AFTER TRUNCATE ON t WHEN (current_user = 'tenant') EXECUTE FUNCTION record_event();
+			ALTER TABLE t ENABLE ALWAYS TRIGGER on_row, ENABLE ALWAYS TRIGGER on_truncate`, createSubscription)
+		f.waitUntilApplied()
+		f.execute(f.publisher, "INSERT INTO t VALUES (2), (3)", "UPDATE t SET note = 'changed'", "DELETE FROM t WHERE id = 3")
+		f.waitUntilApplied("(SELECT id, note FROM t)")
+		f.checkRows("(SELECT author, count(DISTINCT serial_number), count(DISTINCT identity_number) FROM t GROUP BY 1)", "(tenant,2,2)")
+		f.execute(f.publisher, "TRUNCATE t")
+		f.waitUntilApplied("(SELECT id FROM t)")
+		f.checkRows("(SELECT DISTINCT operation FROM events)", "(DELETE) (INSERT) (TRUNCATE) (UPDATE)")
+	})
+}
+
+func TestDefaultNeedsThePrivilegesOfTheTablesOwner(t *testing.T) {
+	for name, call := range map[string]string{"function": "public.read_secret()", "sequence": "setval('public.numbers', 77)"} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, oneRegion, func(f *fixture) {
+				f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY)")
+				f.execute(f.subscriber, `CREATE ROLE tenant; CREATE SEQUENCE numbers;
+					CREATE FUNCTION read_secret() RETURNS bigint SECURITY DEFINER RETURN 77; REVOKE ALL ON FUNCTION read_secret FROM PUBLIC;
+					CREATE TABLE t (id int PRIMARY KEY, extra bigint DEFAULT `+call+`); ALTER TABLE t OWNER TO tenant`, createSubscription)
+				f.waitUntilApplied()
+				f.execute(f.publisher, "INSERT INTO t VALUES (1)")
+				f.waitForFailure("permission denied for " + name)
+				f.checkRows("(SELECT count(*), (SELECT last_value FROM numbers) FROM t)", "(0,1)")
+			})
+		})
+	}
+}
