@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,18 +78,28 @@ func mergeGlobalFence(cluster *servertest.Cluster, fenceTime, clusterEpoch hlc.T
 	time.Sleep(time.Second)
 }
 
-// The first attempt has lifted its fence only on node 1, and the second has fenced only the others.
+// The first attempt has lifted its fence only on node 1, and the second has fenced only the others. The second fence
+// has the cluster epoch of the first if its attempt knew of that completion.
 func TestS21InterruptedAttemptsExcludeNoSurvivor(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(1)
-		servertest.Execute(t, connection, createCounters)
-		first := cluster.GetServer(1).Placement().Host.Clock.Now()
-		mergeGlobalFence(cluster, first, 0, 1, 2, 3)
-		mergeGlobalFence(cluster, first, first, 1)
-		mergeGlobalFence(cluster, first.Add(time.Second), 0, 2, 3)
-		requireOutput(t, cluster, 1, acceptLoss("global"), `directories: \[\]`)
-		expectTrue(t, connection, "SELECT count(*) = 3 FROM counters")
-	})
+	t.Parallel()
+	for _, knowsCompletion := range []bool{false, true} {
+		t.Run(fmt.Sprintf("knowsCompletion=%t", knowsCompletion), func(t *testing.T) {
+			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+				connection := cluster.Connect(1)
+				servertest.Execute(t, connection, createCounters)
+				first := cluster.GetServer(1).Placement().Host.Clock.Now()
+				mergeGlobalFence(cluster, first, 0, 1, 2, 3)
+				mergeGlobalFence(cluster, first, first, 1)
+				var secondClusterEpoch hlc.Timestamp
+				if knowsCompletion {
+					secondClusterEpoch = first
+				}
+				mergeGlobalFence(cluster, first.Add(time.Second), secondClusterEpoch, 2, 3)
+				requireOutput(t, cluster, 1, acceptLoss("global"), `directories: \[\]`)
+				expectTrue(t, connection, "SELECT count(*) = 3 FROM counters")
+			})
+		})
+	}
 }
 
 func TestS21StepOfAnEarlierAttemptStartsNoLog(t *testing.T) {

@@ -109,6 +109,7 @@ var recoveryMutations = []mutation{
 		"checker.LastColumnID+1", "0"},
 	{"kv/txn", "TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped", "kv/host/resolution.go",
 		"&& r.mayHaveRetired()", "&& false"},
+	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go", "fence.Time >= newest", "fence.Time == newest"},
 	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go",
 		"!lacksNewLog && !hasLostEntries", "lacksNewLog && hasLostEntries"},
 	{"recovery", "TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode", "recovery/global.go",
