@@ -84,3 +84,20 @@ func TestRowFilterRunsNoDomainCheck(t *testing.T) {
 	servertest.WaitUntilTrue(t, connection, time.Minute, `SELECT count(*) = 1 FROM
 		pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'early') WHERE get_byte(data, 0) = 73`)
 }
+
+func TestIndexOfBuiltinFunctionsNeedsNoPrivilegeOnAPartition(t *testing.T) {
+	t.Parallel()
+	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+	servertest.Execute(t, connection, `CREATE ROLE tenant; CREATE ROLE other; GRANT CREATE ON SCHEMA public TO tenant; CREATE DOMAIN amount AS int;
+		CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+		CREATE TABLE t (id int, v text) PARTITION BY LIST (id); CREATE TABLE t_1 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 'A');
+		ALTER TABLE t OWNER TO tenant; ALTER TABLE t_1 OWNER TO other`)
+	servertest.Execute(t, connection, "SET ROLE tenant")
+	for _, definition := range []string{"(lower(v))", "(id) WHERE v <> 'a'::text"} {
+		servertest.Execute(t, connection, "CREATE INDEX ON t "+definition)
+	}
+	for _, definition := range []string{"(get_key(id))", "(id) WHERE get_key(1) > 0", "((id::amount))", "(id) WHERE id > 1::amount + 1"} {
+		_, err := connection.Exec(t.Context(), "CREATE INDEX ON t "+definition)
+		testutil.ExpectError(t, err, pgerrcode.InsufficientPrivilege)
+	}
+}

@@ -28,4 +28,7 @@ Cost: the owner needs the privileges for its defaults. A write through a partiti
 **The fix of row expiry caused a regression.** The same model found that a partition's rows never expired if the parent's owner lacked `USAGE` on the partition's schema, because the `DELETE`
 resolved its target by name as that role. `Environment.AuthorizedTarget` exempts that one name. Test: `TestExpiryNeedsNoUsageOnThePartitionsSchema`.
 
+**So did the check of a partition's owner.** It refused every expression or predicate in an index of the parent if a partition had an unrelated owner. It now refuses only those with a routine or
+a domain. Test: `TestIndexOfBuiltinFunctionsNeedsNoPrivilegeOnAPartition`.
+
 **As in PostgreSQL 15.** A writer runs the table's triggers as itself, including the `AFTER` triggers of a cascade. Row expiry is such a writer.

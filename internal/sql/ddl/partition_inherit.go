@@ -11,6 +11,9 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kvrow"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
 
@@ -108,14 +111,35 @@ func (b *tableBuilder) changesColumnsOrChecks(original *schema.Table) bool {
 func (b *tableBuilder) checkPartitionPrivileges(parent, original *schema.Table) {
 	isAlteration := b.Statement.GetAlterTableStmt() != nil || b.Statement.GetRenameStmt().GetRelation() != nil
 	index := b.Statement.GetIndexStmt()
-	// As in PostgreSQL, an index needs no privilege, unless its build would evaluate expressions as an unrelated role.
+	// As in PostgreSQL, an index needs no privilege, unless its build may run user-defined code as an unrelated role.
 	runsCode := index != nil && !b.editor.HasPrivilegesOf(parent.Owner, b.editor.GetExpressionRole(original)) &&
-		len(listRowExpressions(b.table)) > len(listRowExpressions(original))
+		b.addsUserDefinedCode(original)
 	if b.Statement.GetCreateTrigStmt() != nil && !schema.Equal(b.table, original) {
 		b.requirePrivilege(original, schema.CreateTrigger)
 	} else if runsCode || isAlteration && b.changesColumnsOrChecks(original) {
 		requireOwner(b.statement, original)
 	}
+}
+
+// addsUserDefinedCode reports whether a row expression that original lacks calls a routine or uses a domain, which can get a check later.
+func (b *tableBuilder) addsUserDefinedCode(original *schema.Table) (isFound bool) {
+	existingCounts := map[string]int{}
+	for _, text := range listRowExpressions(original) {
+		existingCounts[*text]++
+	}
+	for _, text := range listRowExpressions(b.table) {
+		if existingCounts[*text]--; existingCounts[*text] >= 0 {
+			continue
+		}
+		scope, tree := b.newRowScope(), parseExpression(*text)
+		scope.Environment.OnRoutineUse = func(*pg_query.FuncCall, *schema.Routine) { isFound = true }
+		compiled := pgerror.Must(scope.CompileExpression(tree))
+		isFound = isFound || exec.Contains(compiled, func(e exec.Expr) bool { return e.Type().ContainsDomain() })
+		for _, name := range parse.ListNodes[*pg_query.TypeName](tree) { // Constant folding can remove a cast from compiled.
+			isFound = isFound || pgerror.Must(plan.ResolveType(scope.Environment.NewResolver(), name)).ContainsDomain()
+		}
+	}
+	return isFound
 }
 
 func (s *statement) updatePartitions(parent *schema.Table, depth int) {
