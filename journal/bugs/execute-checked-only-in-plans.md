@@ -17,5 +17,8 @@ can avoid the call at the insert and make it at the deletion. So the owner needs
 
 **Test.** `routine/testdata/portable/privileges.sql`, with PostgreSQL's output.
 
-**Cost.** A comparison of four words for each call in a table's expression. DDL on an empty table accepts a function that its author cannot call, and the first
+**Regressions.** A model that reviewed the fix found that two functions in a table's checks evicted each other from a cache of one grant, so each call listed the user's memberships.
+The cache is now a map, and `DropPrivilegesTo` keeps its latest result. Only a timed script shows that. Still open: `CREATE TABLE AS` repeats the checks of a domain column, and so needs `EXECUTE` on their functions.
+
+**Cost.** A lookup in a map for each call in a table's expression. DDL on an empty table accepts a function that its author cannot call, and the first
 row fails; PostgreSQL refuses the DDL. A `DELETE` still needs `EXECUTE` on what an index function itself calls.

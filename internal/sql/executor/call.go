@@ -28,6 +28,8 @@ const (
 	maxStackFrames, callsPerStackCheck = 500_000, 16
 	// stepsPerCheck is the number of calls and loop iterations between two checks for cancellation.
 	stepsPerCheck = 64
+	// maxExecuteGrants bounds Executor.executeGrants.
+	maxExecuteGrants = 256
 )
 
 // Call describes the innermost routine that is running. Each call starts from a copy of its caller's, and restores that.
@@ -57,7 +59,7 @@ type Activation interface {
 // CheckExecutable returns 42501 unless the running expression may call routine.
 func (x *Executor) CheckExecutable(routine *schema.Routine) error {
 	grant := executeGrant{x.Txn.Schema.Catalog, routine, x.Settings.GetUser(), x.Call.Author}
-	if grant == x.latestGrant {
+	if x.executeGrants[grant] {
 		return nil
 	}
 	if !grant.catalog.HasPrivilege(grant.author, routine, schema.Execute) {
@@ -65,7 +67,10 @@ func (x *Executor) CheckExecutable(routine *schema.Routine) error {
 			return err
 		}
 	}
-	x.latestGrant = grant
+	if x.grantCatalog != grant.catalog || len(x.executeGrants) >= maxExecuteGrants {
+		x.executeGrants, x.grantCatalog = map[executeGrant]bool{}, grant.catalog
+	}
+	x.executeGrants[grant] = true
 	return nil
 }
 

@@ -84,7 +84,12 @@ type Executor struct {
 	// alteredRelations is the argument of ForbidWrites.
 	alteredRelations []schema.OID
 	confinement      confinement
-	latestGrant      executeGrant
+	// executeGrants caches the successes of CheckExecutable with grantCatalog.
+	executeGrants map[executeGrant]bool
+	grantCatalog  *schema.Catalog
+	// latestMembership is the input of the latest DropPrivilegesTo to another role, and isMember its result.
+	latestMembership membership
+	isMember         bool
 }
 
 // New returns an executor with the default settings, and without locks. The caller sets its database.

@@ -47,10 +47,22 @@ func (h planHost) RestrictTo(user schema.OID) (restore func()) {
 }
 
 func (h planHost) DropPrivilegesTo(user schema.OID) (restore func()) {
-	if current := h.Settings.GetUser(); current != user && h.Txn.Schema.Catalog.HasPrivilegesOf(current, user) {
+	pair := membership{h.Txn.Schema.Catalog, h.Settings.GetUser(), user}
+	if pair.member == user {
+		return func() {}
+	} else if pair != h.latestMembership {
+		h.latestMembership, h.isMember = pair, pair.catalog.HasPrivilegesOf(pair.member, user)
+	}
+	if h.isMember {
 		return h.RestrictTo(user)
 	}
 	return func() {}
+}
+
+// membership is the input of schema.Catalog.HasPrivilegesOf.
+type membership struct {
+	catalog      *schema.Catalog
+	member, role schema.OID
 }
 
 func (h planHost) AllowCallsOf(author schema.OID) (previous schema.OID) {
