@@ -20,3 +20,5 @@ one group has its former bound. A transaction locks at most about 600 rows in a 
 
 **A regression.** A model that tested this fix found that steady writes above half of a group's budget kept its bulk transactions and moves waiting: an `UPDATE` took 107 s instead of 0.4 s.
 Those now have an eighth of the budget however much the others use (`TestSteadyWritesStarveNoBulkTransaction`).
+The budget of locks also refused a load of 1.8 million rows at 256 MiB. A load now locks spans instead of keys from half of its share on (`TestLoadLocksSpansOnceItsKeysExceedTheirBudget`).
+A transaction of 200,000 single-row updates can still get `53200` at that limit.

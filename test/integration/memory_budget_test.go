@@ -141,11 +141,18 @@ func TestDeletionOnAFullDiskInvalidatesItsFeeds(t *testing.T) {
 	})
 }
 
-func TestSteadyWritesStarveNoBulkTransaction(t *testing.T) {
+// runWithSmallTransactions is runWithBudgets for limitBytes, in which a transaction of over 256 KiB is a bulk one.
+func runWithSmallTransactions(t *testing.T, limitBytes int64, test func(*testing.T, *servertest.Cluster)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"east"}, Configure: func(_ clusterid.NodeID, config *server.Config) {
-			config.MemoryLimitBytes, config.TransactionMemoryBytes = budgetedLimitBytes, 64<<10
-		}})
+		test(t, servertest.Start(t, servertest.Options{Regions: []string{"east"}, Configure: func(_ clusterid.NodeID, config *server.Config) {
+			config.MemoryLimitBytes, config.TransactionMemoryBytes = limitBytes, 256<<10
+		}}))
+	})
+}
+
+func TestSteadyWritesStarveNoBulkTransaction(t *testing.T) {
+	runWithSmallTransactions(t, budgetedLimitBytes, func(t *testing.T, cluster *servertest.Cluster) {
 		steady, bulk := cluster.Connect(1), cluster.Connect(2)
 		servertest.Execute(t, steady, "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (0, '')")
 		var isDone atomic.Bool
@@ -161,5 +168,14 @@ func TestSteadyWritesStarveNoBulkTransaction(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		servertest.Execute(t, bulk, "SET statement_timeout = '30s'")
 		servertest.Execute(t, bulk, "INSERT INTO t SELECT generate_series(1, 10000), 'small'")
+	})
+}
+
+func TestLoadLocksSpansOnceItsKeysExceedTheirBudget(t *testing.T) {
+	runWithSmallTransactions(t, 64<<20, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)")
+		leader := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT min(leader_node_id) FROM regionsql.ranges")
+		servertest.Execute(t, cluster.Connect(leader%3+1), "INSERT INTO t SELECT i, i::bigint * 7919 % 3600011 FROM generate_series(1, 500000) i")
 	})
 }

@@ -33,8 +33,8 @@ func (s *keySet) hasPrefixOf(key []byte) bool {
 }
 
 // AcquireParts locks parts, which are points or results of kvkey.PrefixSpan. The keys between them stay free for
-// requests for single rows.
-func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode) *Conflict {
+// requests for single rows, unless the locks of owner already take over maxBytes.
+func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode, maxBytes int) *Conflict {
 	if owner.keySets == nil {
 		owner.keySets = map[Mode]*keySet{}
 	}
@@ -42,7 +42,7 @@ func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode) *Confl
 		owner.keySets[mode] = &keySet{hashes: map[uint64]struct{}{}}
 	}
 	within := scope{keys: owner.keySets[mode]}
-	if len(within.keys.hashes) >= maxKeySetSize {
+	if len(within.keys.hashes) >= maxKeySetSize || owner.CountBytes() > maxBytes {
 		within.keys = nil
 	}
 	var cover kvkey.Cover

@@ -221,7 +221,8 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kvrow.ColumnSet, preceden
 		spanMode.Shared, spanMode.IsPreceding = columns, mayPrecede
 	}
 	if request.IsSparse {
-		return locks.AcquireParts(owner, slices.Collect(request.Spans), spanMode)
+		// The other half of the share is for the spans that replace the keys.
+		return locks.AcquireParts(owner, slices.Collect(request.Spans), spanMode, r.State.LockBudget.GetShare(owner.CountBytes())/2)
 	}
 	// acquire reports whether span is skipped. After a conflict it does nothing.
 	acquire := func(span kvkey.Span, mode lock.Mode) (isSkipped bool) {
