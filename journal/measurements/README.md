@@ -41,3 +41,4 @@
 | [Scenarios at half of the sustained rate](scenarios-at-half-rate.md) | Durations, invalid runs and likely causes of the misses |
 | [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
 | [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |
+| [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is within 1% of 0.4.0 at a fixed rate |

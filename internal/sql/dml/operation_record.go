@@ -36,8 +36,8 @@ func (b *batch) recordOperation(change *rowChange) {
 	}
 	switch {
 	case b.isBackfill:
-		// The write may drop fields of a row that an earlier statement has yet to deliver.
-		if change.changed != 0 && b.state.Txn.HasWritten(b.oldKey, kvrow.AllColumns) {
+		// The write may drop the fields of a column that the catalog of a net change, or of an earlier statement, still has.
+		if change.changed != 0 {
 			bufferRecord(b.oldKey, kvkey.Backfill, nil)
 		}
 	case change.oldRow == nil:

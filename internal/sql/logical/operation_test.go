@@ -212,3 +212,15 @@ func TestS35IdenticalUpdateRevertsNoEscrowUpdate(t *testing.T) {
 		}
 	})
 }
+
+func TestS35BackfillSendsNoNullForADroppedColumn(t *testing.T) {
+	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		executeEach(t, connection, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE PUBLICATION p FOR TABLE t",
+			"INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)")
+		createTextSlot(t, connection, "s")
+		executeEach(t, connection, "BEGIN; UPDATE t SET a = a WHERE id > 1; ALTER TABLE t DROP a; ALTER TABLE t ADD s serial; COMMIT",
+			"BEGIN; ALTER TABLE t DROP b, ADD r float8 DEFAULT random(); COMMIT", "ALTER TABLE t DROP r, ADD u uuid DEFAULT gen_random_uuid()")
+		checkChanges(t, connection, "s", "t: UPDATE: id:2 a:2 b:2")
+	})
+}
