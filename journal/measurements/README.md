@@ -42,3 +42,4 @@
 | [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
 | [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |
 | [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is within 1% of 0.4.0 at a fixed rate |
+| [Where the time goes at the peak](where-the-time-goes.md) | The main job at full size, before and after the changes for speed |

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// operationTimeout covers all attempts of one operation.
+	// operationTimeout covers all attempts of one operation, from when the first one has a connection. An attempt
+	// that began just before its deadline would lose its connection, and the pool would shrink under overload.
 	operationTimeout = 10 * time.Second
 	// defaultPoolTimeout is the default of Config.PoolTimeout.
 	defaultPoolTimeout = 3 * time.Second
@@ -28,7 +29,8 @@ func (r *run) execute(series *report.Series, pool *client.Pool, scheduled time.D
 
 // retry calls attempt again after a conflict or an unknown outcome, but not after a refusal.
 func (r *run) retry(pool *client.Pool, priority client.Priority, attempt func(*client.Conn) error) error {
-	deadline, acquireTimeout := time.Now().Add(operationTimeout), operationTimeout
+	var deadline time.Time
+	acquireTimeout := operationTimeout
 	if priority == client.NewWork {
 		acquireTimeout = cmp.Or(r.config.PoolTimeout, defaultPoolTimeout)
 	}
@@ -36,6 +38,9 @@ func (r *run) retry(pool *client.Pool, priority client.Priority, attempt func(*c
 		conn, err := pool.AcquireFor(priority, acquireTimeout)
 		if err != nil {
 			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(operationTimeout)
 		}
 		conn.SetDeadline(deadline)
 		err = attempt(conn)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -49,8 +50,13 @@ const (
 
 	minConnectionsPerNode = 2
 	maxPoolSize           = 20_000
-	// maxPoolGrowth keeps statements that block on a few rows from delaying all others in the driver.
-	maxPoolGrowth = 300
+	// basePoolGrowth keeps statements that block on a few rows from delaying all others in the driver.
+	basePoolGrowth = 300
+	// The pools of local operations also grow until each operation can spend maxServerTime in a node, so that
+	// the offered load reaches a node that answers or refuses within that time. maxRateGrowth bounds the sum
+	// over one process, which has a limit of open files.
+	maxServerTime = 500 * time.Millisecond
+	maxRateGrowth = 9000
 )
 
 // regionDriver generates the traffic of one region's shoppers.
@@ -125,11 +131,11 @@ func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
 	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
 	delay := d.config.ServerQueueTime + d.getExportRoundTrip()
 	size := d.computePoolSize(d.rate * readsPerCheckout * (localReadObjective.P99/2 + delay).Seconds())
-	if d.readPool, err = d.openPool(ctx, cmp.Or(d.config.ReadConnectionCount, size), reads...); err != nil {
+	if d.readPool, err = d.openGrowingPool(ctx, cmp.Or(d.config.ReadConnectionCount, size), d.computeRateGrowth(readsPerCheckout), reads); err != nil {
 		return err
 	}
 	size = d.computePoolSize(d.rate * writesPerCheckout * (localWriteObjective.P99/4 + delay).Seconds())
-	d.writePool, err = d.openPool(ctx, cmp.Or(d.config.WriteConnectionCount, size), writes...)
+	d.writePool, err = d.openGrowingPool(ctx, cmp.Or(d.config.WriteConnectionCount, size), d.computeRateGrowth(writesPerCheckout), writes)
 	return err
 }
 
@@ -224,11 +230,27 @@ func (d *regionDriver) computePoolSize(meanConcurrency float64) int {
 	return int(1.5*meanConcurrency+4*math.Sqrt(meanConcurrency)) + minConnectionsPerNode*len(d.target.ListNodes(d.name))
 }
 
+// computeRateGrowth returns the connections that a pool with operationCount operations per checkout may add for its rate.
+func (d *regionDriver) computeRateGrowth(operationCount int) int {
+	var processRate float64
+	for index, region := range d.regions {
+		if len(d.config.Regions) == 0 || slices.Contains(d.config.Regions, region) {
+			processRate += d.config.Rate * getRegionShare(d.target, index) / float64(d.config.ShardCount)
+		}
+	}
+	seconds := min(maxServerTime.Seconds(), maxRateGrowth/(processRate*OperationsPerCheckout))
+	return int(d.rate * float64(operationCount) * seconds)
+}
+
 func (d *regionDriver) openPool(ctx context.Context, size int, statements ...string) (*client.Pool, error) {
+	return d.openGrowingPool(ctx, size, 0, statements)
+}
+
+func (d *regionDriver) openGrowingPool(ctx context.Context, size, rateGrowth int, statements []string) (*client.Pool, error) {
 	if size > maxPoolSize {
 		return nil, fmt.Errorf("a pool of %d connections exceeds the limit of %d: lower the rate", size, maxPoolSize)
 	}
-	growthCount := maxPoolGrowth
+	growthCount := basePoolGrowth + rateGrowth
 	if max(d.config.ReadConnectionCount, d.config.WriteConnectionCount, d.config.SharedConnectionCount) > 0 || d.target.IsPostgreSQL {
 		growthCount = 0
 	}
