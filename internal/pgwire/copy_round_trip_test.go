@@ -37,7 +37,7 @@ func TestCopyOutputLoadsBackUnchanged(t *testing.T) {
 			_, err := connection.PgConn().CopyTo(t.Context(), &data, "COPY t TO STDOUT (FORMAT "+options+")")
 			servertest.Execute(t, connection, "DELETE FROM t")
 			if err == nil {
-				_, err = connection.PgConn().CopyFrom(t.Context(), &data, "COPY t FROM STDIN (FORMAT "+options+")")
+				_, err = servertest.CopyIn(t.Context(), connection.PgConn(), &data, "COPY t FROM STDIN (FORMAT "+options+")")
 			}
 			if err != nil {
 				t.Errorf("%s, %s: %v", typeName, options, err)

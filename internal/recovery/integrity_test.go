@@ -140,7 +140,7 @@ func TestS20BackupKeepsAnEntryThatDuplicatesShare(t *testing.T) {
 			"DELETE FROM users", "CREATE UNIQUE INDEX ON users (email)")
 		requireOutput(t, cluster, 1, options, "violate a constraint: 1")
 		restored := servertest.Start(t, oneNodePerRegion).Connect(1)
-		_, err := restored.PgConn().CopyFrom(t.Context(), bytes.NewReader(takeBackup(t, connection, "")),
+		_, err := servertest.CopyIn(t.Context(), restored.PgConn(), bytes.NewReader(takeBackup(t, connection, "")),
 			"COPY regionsql.backup FROM STDIN")
 		testutil.RequireNoError(t, err)
 		servertest.Execute(t, restored, "DELETE FROM users WHERE id = 2")

@@ -37,7 +37,7 @@ func newLocation(root, name string) *jobspb.Location {
 func sendRequest(t *testing.T, connection *pgx.Conn, request *jobspb.BackupRequest) {
 	t.Helper()
 	encoded, encodingErr := proto.Marshal(request)
-	_, err := connection.PgConn().CopyFrom(t.Context(), bytes.NewReader(encoded), "COPY regionsql.backup_request FROM STDIN")
+	_, err := servertest.CopyIn(t.Context(), connection.PgConn(), bytes.NewReader(encoded), "COPY regionsql.backup_request FROM STDIN")
 	testutil.RequireNoError(t, errors.Join(encodingErr, err))
 }
 

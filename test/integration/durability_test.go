@@ -97,7 +97,7 @@ func TestRegionDurabilityNeedsThreeRegionsAndAValidValue(t *testing.T) {
 				t.Errorf("%s: got %v, expected SQLSTATE %s", statement, err, expected)
 			}
 		}
-		_, err := connection.PgConn().CopyFrom(t.Context(), strings.NewReader("3\t1\n"), "COPY payments FROM STDIN")
+		_, err := servertest.CopyIn(t.Context(), connection.PgConn(), strings.NewReader("3\t1\n"), "COPY payments FROM STDIN")
 		if servertest.GetSQLState(err) != "55000" {
 			t.Errorf("COPY returned %v, expected SQLSTATE 55000", err)
 		}
@@ -158,7 +158,7 @@ func TestEveryWriteOfARegionDurablePartitionWaits(t *testing.T) {
 		expectRoundTrips(t, local, "UPDATE events SET id = 11 WHERE id = 1", "UPDATE 1", 1)
 		for id, target := range []string{"payments (id)", "attached (id)", "events"} {
 			startedAt := time.Now()
-			_, err := local.PgConn().CopyFrom(t.Context(), strings.NewReader(fmt.Sprintln(20+id)), "COPY "+target+" FROM STDIN")
+			_, err := servertest.CopyIn(t.Context(), local.PgConn(), strings.NewReader(fmt.Sprintln(20+id)), "COPY "+target+" FROM STDIN")
 			if duration := time.Since(startedAt); err != nil || duration < durabilityRoundTrip {
 				t.Errorf("COPY %s returned %v after %v, expected a round trip", target, err, duration)
 			}

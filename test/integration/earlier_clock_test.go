@@ -3,7 +3,6 @@ package integration
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
@@ -151,12 +149,8 @@ func TestS24BackupIsRestoredWithEarlierClocks(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		options.Configure = func(_ clusterid.NodeID, config *server.Config) { config.Clock.SetSkew(-24 * time.Hour) }
 		target := servertest.Start(t, options)
-		// PgConn.CopyFrom waits on a mutex, which stops virtual time.
-		connection := target.Connect(1).PgConn()
-		result := connection.Exec(t.Context(), "COPY regionsql.backup FROM STDIN")
-		connection.Frontend().Send(&pgproto3.CopyData{Data: backup.Bytes()})
-		connection.Frontend().Send(&pgproto3.CopyDone{})
-		testutil.RequireNoError(t, errors.Join(connection.Frontend().Flush(), result.Close()))
+		_, err = servertest.CopyIn(t.Context(), target.Connect(1).PgConn(), &backup, "COPY regionsql.backup FROM STDIN")
+		testutil.RequireNoError(t, err)
 		servertest.WaitUntilTrue(t, target.Connect(1), 0, "UPDATE stock SET units = units - 1 RETURNING units = 4")
 	})
 }

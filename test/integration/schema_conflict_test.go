@@ -213,7 +213,6 @@ func TestS9ChecksUsedSchemaRows(t *testing.T) {
 
 // copyDuringSchemaChanges loads more than the server keeps for a retry, then lastRow, and returns the SQLSTATE.
 func copyDuringSchemaChanges(t *testing.T, loader, migrator *pgx.Conn, lastRow string) (code string) {
-	// CopyFrom waits on a mutex, which would stop virtual time.
 	frontend := loader.PgConn().Frontend()
 	frontend.Send(&pgproto3.Query{String: "COPY loaded (id, note, relation) FROM STDIN"})
 	for part := range 3 {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/server/servertest"
 )
@@ -89,25 +88,13 @@ func (c *scriptClient) runStatement(statement string) *pgconn.Result {
 	return results[0]
 }
 
-// copyOrders loads two orders, without their ids and regions. It avoids pgconn.CopyFrom, which can wait for a
-// response on a mutex, and so stop virtual time.
+// copyOrders loads two orders, without their ids and regions.
 func (c *scriptClient) copyOrders() time.Duration {
-	startedAt, frontend := time.Now(), c.connection.PgConn().Frontend()
-	frontend.Send(&pgproto3.Query{String: "COPY orders (customer_id) FROM STDIN"})
-	frontend.Send(&pgproto3.CopyData{Data: []byte(strings.Repeat(c.variables["customer"]+"\n", 2))})
-	frontend.Send(&pgproto3.CopyDone{})
-	if err := frontend.Flush(); err != nil {
+	startedAt, input := time.Now(), strings.NewReader(strings.Repeat(c.variables["customer"]+"\n", 2))
+	if _, err := servertest.CopyIn(c.t.Context(), c.connection.PgConn(), input, "COPY orders (customer_id) FROM STDIN"); err != nil {
 		c.t.Fatal(err)
 	}
-	for {
-		message, err := frontend.Receive()
-		switch message.(type) {
-		case *pgproto3.ReadyForQuery:
-			return time.Since(startedAt)
-		case *pgproto3.ErrorResponse, nil:
-			c.t.Fatalf("COPY returned %+v and error %v", message, err)
-		}
-	}
+	return time.Since(startedAt)
 }
 
 func TestTutorialShopIsLocal(t *testing.T) {

@@ -25,7 +25,7 @@ func startArchive(t *testing.T, connection *pgx.Conn, directory string) {
 		ArchiveSettings: &jobspb.ArchiveSettings{RetentionNanoseconds: int64(time.Hour), BaseIntervalNanoseconds: int64(time.Hour)},
 	})
 	testutil.RequireNoError(t, err)
-	_, err = connection.PgConn().CopyFrom(t.Context(), bytes.NewReader(request), "COPY regionsql.backup_request FROM STDIN")
+	_, err = servertest.CopyIn(t.Context(), connection.PgConn(), bytes.NewReader(request), "COPY regionsql.backup_request FROM STDIN")
 	testutil.RequireNoError(t, err)
 }
 

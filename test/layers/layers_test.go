@@ -1,4 +1,4 @@
-// Package layers checks that no package imports one of a higher layer.
+// Package layers checks that no package imports one of a higher layer, or calls a function that stops virtual time.
 package layers
 
 import (

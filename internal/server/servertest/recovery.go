@@ -1,14 +1,13 @@
 package servertest
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/sql"
@@ -65,10 +64,6 @@ func (c *Cluster) Recover(ctx context.Context, id clusterid.NodeID, options Reco
 	if len(options.DestroyedRegions) > 0 {
 		statement += ", destroyed '" + strings.Join(options.DestroyedRegions, ",") + "'"
 	}
-	// PgConn.CopyFrom waits on a mutex, which stops virtual time.
-	result, frontend := connection.Exec(ctx, statement+")"), connection.Frontend()
-	frontend.Send(&pgproto3.CopyData{Data: options.Backup})
-	frontend.Send(&pgproto3.CopyDone{})
-	err = errors.Join(frontend.Flush(), result.Close())
+	_, err = CopyIn(ctx, connection, bytes.NewReader(options.Backup), statement+")")
 	return output.String(), err
 }

@@ -1,13 +1,17 @@
 package servertest
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // Execute runs statements that must succeed.
@@ -37,6 +41,29 @@ func WaitUntilTrue(t testing.TB, connection *pgx.Conn, timeout time.Duration, qu
 		}
 		return nil
 	})
+}
+
+// CopyIn runs a COPY FROM STDIN statement with input. It replaces PgConn.CopyFrom, which can wait for the response on a
+// mutex. Such a wait stops virtual time, so the response never arrives.
+func CopyIn(ctx context.Context, connection *pgconn.PgConn, input io.Reader, statement string) (tag pgconn.CommandTag, err error) {
+	results, frontend := connection.Exec(ctx, statement), connection.Frontend()
+	var lastMessage pgproto3.FrontendMessage = &pgproto3.CopyDone{}
+	if _, err := io.Copy(copyDataWriter{frontend}, input); err != nil {
+		lastMessage = &pgproto3.CopyFail{Message: err.Error()}
+	}
+	frontend.Send(lastMessage)
+	flushErr := frontend.Flush()
+	for results.NextResult() {
+		tag, _ = results.ResultReader().Close() // results.Close returns the error again.
+	}
+	return tag, cmp.Or(results.Close(), flushErr)
+}
+
+type copyDataWriter struct{ frontend *pgproto3.Frontend }
+
+func (w copyDataWriter) Write(data []byte) (int, error) {
+	w.frontend.Send(&pgproto3.CopyData{Data: data})
+	return len(data), w.frontend.Flush()
 }
 
 // GetSQLState returns the SQLSTATE of err, or "" if the server did not send err.

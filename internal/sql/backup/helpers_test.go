@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
@@ -94,19 +93,9 @@ func tryRestore(t *testing.T, connection *pgx.Conn, input io.Reader) error {
 	return tryCopy(t, connection, "regionsql.backup", input)
 }
 
-// tryCopy avoids PgConn.CopyFrom, which waits on a mutex and so stops virtual time.
 func tryCopy(t *testing.T, connection *pgx.Conn, relation string, input io.Reader) error {
-	frontend, result := connection.PgConn().Frontend(), connection.PgConn().Exec(t.Context(), "COPY "+relation+" FROM STDIN")
-	_, err := io.Copy(writerFunc(func(data []byte) error {
-		frontend.Send(&pgproto3.CopyData{Data: data})
-		return frontend.Flush()
-	}), input)
-	if err == nil {
-		frontend.Send(&pgproto3.CopyDone{})
-	} else {
-		frontend.Send(&pgproto3.CopyFail{Message: err.Error()})
-	}
-	return errors.Join(frontend.Flush(), result.Close())
+	_, err := servertest.CopyIn(t.Context(), connection.PgConn(), input, "COPY "+relation+" FROM STDIN")
+	return err
 }
 
 func restoreBackup(t *testing.T, connection *pgx.Conn, data []byte) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/pgwire/pgwiretest"
+	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
 
@@ -25,7 +26,7 @@ func TestCopyIntoPartitionsNamesTheLineOfTheFirstDuplicate(t *testing.T) {
 		for line := 1; line <= c.lineCount; line++ {
 			fmt.Fprintf(&input, "%d\t%d\n", line, line%2)
 		}
-		_, err = connection.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()), "COPY orders FROM STDIN")
+		_, err = servertest.CopyIn(t.Context(), connection.PgConn(), strings.NewReader(input.String()), "COPY orders FROM STDIN")
 		if failure, _ := errors.AsType[*pgconn.PgError](err); failure == nil || failure.Where != fmt.Sprint("COPY orders, line ", c.duplicateLine) {
 			t.Errorf("%+v: got %+v", c, failure)
 		}

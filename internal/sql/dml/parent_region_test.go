@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionsql/internal/server/servertest"
 )
 
 func TestChildrenShareTheSearchForParents(t *testing.T) {
@@ -21,7 +23,7 @@ func TestChildrenShareTheSearchForParents(t *testing.T) {
 			"locality = 'regional_by_row', region_column = 'region'", rowCount))
 		copyNotes := func(input string) error {
 			const statement = "COPY notes (id, note) FROM STDIN"
-			_, err := connection.PgConn().CopyFrom(t.Context(), strings.NewReader(input), statement)
+			_, err := servertest.CopyIn(t.Context(), connection.PgConn(), strings.NewReader(input), statement)
 			return err
 		}
 		var input strings.Builder
@@ -64,7 +66,7 @@ func TestAfterTriggerKeepsTheSharedSearchForParents(t *testing.T) {
 		}
 		store.Gets.Store(0)
 		_, insertError := connection.Exec(t.Context(), "INSERT INTO notes SELECT id FROM orders")
-		_, copyError := connection.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()), "COPY notes (id) FROM STDIN")
+		_, copyError := servertest.CopyIn(t.Context(), connection.PgConn(), strings.NewReader(input.String()), "COPY notes (id) FROM STDIN")
 		if err := errors.Join(insertError, copyError); err != nil || store.Gets.Load() > maxGetCount {
 			t.Errorf("error %v after %d calls of Get, expected at most %d", err, store.Gets.Load(), maxGetCount)
 		}
