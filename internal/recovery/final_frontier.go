@@ -15,11 +15,7 @@ import (
 
 // listFinalReports returns the last reports of the witnesses of the destroyed regions that get a final frontier.
 func (p *GlobalPlan) listFinalReports(view *topology.Topology) (reports []frontier.Report) {
-	lacksLog := func(id clusterid.NodeID) bool {
-		node := p.nodes.findNode(id)
-		return node == nil || !node.Replicas[clusterid.GlobalGroup].isVoter()
-	}
-	if view.Groups[clusterid.GlobalGroup].HasQuorum(lacksLog) {
+	if p.nodes.lacksLogsOfQuorum(view.Groups[clusterid.GlobalGroup]) {
 		return nil // The destroyed regions may have used an entry that only those voters had.
 	}
 	for _, group := range view.ListGroups() {

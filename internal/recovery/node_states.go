@@ -166,8 +166,8 @@ func (s *Service) completeLogs(ctx context.Context, nodes nodeStates, groups []c
 		return err
 	}
 	for _, group := range groups {
-		err := s.callNodes(ctx, nodes.selectLatestVoters(group), request{Step: stepApplyWholeLog, Group: group})
-		if err != nil {
+		voters := nodes.selectWholeLogVoters(s.Registry.Get().Groups[group])
+		if err := s.callNodes(ctx, voters, request{Step: stepApplyWholeLog, Group: group}); err != nil {
 			return err
 		}
 	}
@@ -193,6 +193,26 @@ func (nodes nodeStates) selectLatestVoters(group clusterid.GroupID) nodeStates {
 		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm, node.Logs[group].LeaderTerm)
 	}
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].LastTerm == lastTerm })
+}
+
+// selectWholeLogVoters returns the nodes that must apply the entries of group which they do not know to be committed, since
+// the last known leader may have acknowledged them. If that leader has survived, its commit index says which it has, and
+// a successor that the lost voters have elected may have reported the rest as aborted.
+func (nodes nodeStates) selectWholeLogVoters(group *topology.Group) nodeStates {
+	voters := nodes.selectLatestVoters(group.ID)
+	isLeader := func(node *nodeState) bool { return node.Replicas[group.ID].LedTerm == node.Replicas[group.ID].LastTerm }
+	if slices.ContainsFunc(voters, isLeader) && nodes.lacksLogsOfQuorum(group) {
+		return nil
+	}
+	return voters
+}
+
+// lacksLogsOfQuorum reports whether the voters of group whose Raft logs are not among nodes form a quorum.
+func (nodes nodeStates) lacksLogsOfQuorum(group *topology.Group) bool {
+	return group.HasQuorum(func(id clusterid.NodeID) bool {
+		node := nodes.findNode(id)
+		return node == nil || !node.Replicas[group.ID].isVoter()
+	})
 }
 
 func (nodes nodeStates) selectCopies(group clusterid.GroupID) nodeStates {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"maps"
 	"reflect"
+	"slices"
 	"testing"
 
 	"regionsql/internal/clusterid"
@@ -71,6 +72,20 @@ func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
 	ids := nodes.selectLatestVoters(2).listIDs()
 	if len(ids) != 1 || ids[0] != 3 || len(nodes[:2].selectLatestVoters(2)) > 0 {
 		t.Errorf("the logs of the nodes %v are applied; expected that of node 3, and none without it", ids)
+	}
+}
+
+// Node 1 is the last known leader. Without it, or with three of the five logs, any entry may have been acknowledged.
+func TestS20SurvivingLeaderLimitsAllLogsIfASuccessorMayBeUnknown(t *testing.T) {
+	group := &topology.Group{ID: 2, Voters: []clusterid.NodeID{1, 2, 3, 4, 5}}
+	var nodes nodeStates
+	for i, log := range []replication.LogState{{LastTerm: 3, LedTerm: 3}, {LastTerm: 3, LedTerm: 2}, {LastTerm: 3}} {
+		nodes = append(nodes, &nodeState{ID: clusterid.NodeID(i + 1), Replicas: map[clusterid.GroupID]replicaState{2: {LogState: log}}})
+	}
+	for _, test := range []struct{ survivors, expected nodeStates }{{nodes[:2], nil}, {nodes[1:], nodes[1:]}, {nodes, nodes}} {
+		if voters := test.survivors.selectWholeLogVoters(group); !slices.Equal(voters, test.expected) {
+			t.Errorf("of the survivors %v, %v apply their whole logs, expected %v", test.survivors.listIDs(), voters.listIDs(), test.expected.listIDs())
+		}
 	}
 }
 

@@ -77,7 +77,7 @@ func encodeNodeState(n nodeState) *recoverypb.NodeState {
 	for group, r := range n.Replicas {
 		message.Replicas[uint32(group)] = &recoverypb.ReplicaState{
 			IsFenced: r.IsFenced, IsLeader: r.IsLeader, IsApplied: r.IsApplied, LeaderTerm: r.LeaderTerm, LastTerm: r.LastTerm,
-			LastIndex: r.LastIndex, IdleNanoseconds: int64(r.IdleDuration), AppliedIndex: r.AppliedIndex,
+			LedTerm: r.LedTerm, LastIndex: r.LastIndex, IdleNanoseconds: int64(r.IdleDuration), AppliedIndex: r.AppliedIndex,
 			LoggedThrough: int64(r.LoggedThrough), Closed: int64(r.Closed), Flushed: int64(r.Flushed), LastWrite: int64(r.LastWrite),
 			CheckpointIndex: r.Checkpoint.Index, CheckpointTimestamp: int64(r.Checkpoint.Timestamp),
 		}
@@ -106,7 +106,7 @@ func decodeNodeState(m *recoverypb.NodeState) (nodeState, error) {
 		n.Replicas[clusterid.GroupID(group)] = replicaState{
 			replication.LogState{
 				IsFenced: r.IsFenced, IsLeader: r.IsLeader, IsApplied: r.IsApplied, LeaderTerm: r.LeaderTerm, LastTerm: r.LastTerm,
-				LastIndex: r.LastIndex, IdleDuration: time.Duration(r.IdleNanoseconds),
+				LedTerm: r.LedTerm, LastIndex: r.LastIndex, IdleDuration: time.Duration(r.IdleNanoseconds),
 			},
 			host.RowState{
 				AppliedIndex: r.AppliedIndex, LoggedThrough: hlc.Timestamp(r.LoggedThrough), Closed: hlc.Timestamp(r.Closed),

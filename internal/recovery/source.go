@@ -146,7 +146,7 @@ func (nodes nodeStates) findLongestSource(group *topology.Group) Source {
 			longest = source
 		}
 	}
-	for _, node := range nodes.selectLatestVoters(group.ID) {
+	for _, node := range nodes.selectWholeLogVoters(group) {
 		if replica := node.Replicas[group.ID]; replica.LastIndex > replica.AppliedIndex {
 			longest.UnappliedVoter = node.ID
 		}

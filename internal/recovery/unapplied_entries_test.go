@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/server/servertest"
 )
 
@@ -29,8 +30,10 @@ func TestS20RecoveryKeepsACommitThatOnlyAnUnappliedLogHas(t *testing.T) {
 
 // The leader appends a commit alone. Its successor aborts the transaction, and is lost before a survivor hears of it.
 func TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted(t *testing.T) {
-	for replicaCount, options := range []servertest.RecoverOptions{acceptPartial("eu-west"), acceptLoss("eu-west")} {
-		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+	for variant := range 4 {
+		replicaCount, restartsLeader := variant%2, variant >= 2
+		options := []servertest.RecoverOptions{acceptPartial("eu-west"), acceptLoss("eu-west")}[replicaCount]
+		t.Run(fmt.Sprintf("read_replicas=%d/restart=%t", replicaCount, restartsLeader), func(t *testing.T) {
 			runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 				connection := cluster.Connect(1)
 				servertest.Execute(t, connection, fmt.Sprintf(
@@ -48,12 +51,43 @@ func TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted(t *testing
 				time.AfterFunc(20*time.Millisecond, func() { cluster.Isolate(leader) })
 				expectRefusal(t, writer, "COMMIT", pgerrcode.SerializationFailure)
 				killBeforeHeal(cluster, followers...)
+				if restartsLeader {
+					cluster.Kill(leader)
+					cluster.Restart(leader)
+				}
 				wipeAndRestart(t, cluster, followers...)
 				requireOutput(t, cluster, 1, options, "Recovered")
 				expectTrue(t, cluster.Connect(1), "SELECT version = 0 FROM notes")
 			})
 		})
 	}
+}
+
+// No later entry carries the commit index of the insert to the leader's disk.
+func TestS20RecoveryKeepsTheLastCommitOfARestartedLeader(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(7)
+		servertest.Execute(t, connection, "CREATE TABLE notes (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 0)")
+		time.Sleep(5 * time.Second)
+		leader := servertest.QueryValue[clusterid.NodeID](t, connection, "SELECT leader_node_id FROM regionsql.ranges")
+		servertest.Execute(t, connection, "INSERT INTO notes VALUES (1)")
+		time.Sleep(2*shipping.TickInterval + time.Millisecond)
+		cluster.Kill(7, 8, 9)
+		cluster.Restart(leader)
+		wipeAndRestart(t, cluster, slices.DeleteFunc(cluster.ListNodes("eu-west"), func(node clusterid.NodeID) bool { return node == leader })...)
+		requireOutput(t, cluster, 1, acceptPartial("eu-west"), "Recovered")
+		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM notes")
+	})
+}
+
+func TestS21RecoveryOmitsTheEntriesThatOnlyASurvivingLeaderAndItsFollowerHave(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{Regions: []string{"a", "b", "c", "d", "e"}, NodesPerRegion: 1}, func(t *testing.T, cluster *servertest.Cluster) {
+		leader, follower := cluster.RefuseCommitOfGlobalMinority()
+		cluster.Restart(leader)
+		waitUntilJoined(t, cluster, leader)
+		requireOutput(t, cluster, follower, destroyOthers(cluster, leader, follower), "Recovered")
+		expectTrue(t, cluster.Connect(follower), "SELECT price = 10 FROM prices")
+	})
 }
 
 // The leader's messages stop after each of several steps of the commit. Only after the last has it appended the record.

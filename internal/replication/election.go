@@ -135,6 +135,7 @@ func (m *member) getElectionBackoff() time.Duration {
 }
 
 func (m *member) handleTick(t tick) {
+	m.saveCommitIndex()
 	if m.leadership != nil {
 		m.leadership.handleTick(t)
 		return

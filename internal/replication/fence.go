@@ -25,6 +25,8 @@ type LogState struct {
 	IsApplied bool
 	// LeaderTerm is the latest term with a known leader. LastTerm is that of the end of the Raft log, or zero.
 	LeaderTerm, LastTerm uint64
+	// LedTerm is the latest term in which the replica has committed an entry as the leader, or zero.
+	LedTerm uint64
 	// LastIndex is that of the end of the Raft log, or zero.
 	LastIndex uint64
 	// IdleDuration is the time since the replica last received an entry or a closed timestamp.
@@ -47,7 +49,7 @@ func (m *Manager) DescribeLogs() (map[clusterid.GroupID]LogState, *topology.Topo
 			log = g.member.log
 		}
 		if log != nil {
-			state.LastTerm, state.LastIndex = log.getEnd().term, log.getLastIndex()
+			state.LastTerm, state.LedTerm, state.LastIndex = log.getEnd().term, log.ledTerm, log.getLastIndex()
 		}
 		states[id] = state
 	}
@@ -138,17 +140,11 @@ func (m *Manager) ApplyWholeLog(id clusterid.GroupID) error {
 	if err != nil {
 		return err
 	}
-	if log := m.unstartedLogs[id]; log != nil && !g.hasLedThroughEnd(log) {
+	if log := m.unstartedLogs[id]; log != nil {
 		g.appendFromLog(log, log.getLastIndex())
 	}
 	m.dispatchAndUnlock(applyInBackground)
 	return nil
-}
-
-// hasLedThroughEnd reports whether this process led the last term of log, and committed an entry of it. No leader through
-// that term has then acknowledged the uncommitted entries, and an unknown later one may have reported them as aborted.
-func (g *Group) hasLedThroughEnd(log *raftLog) bool {
-	return g.ledTerm == log.getEnd().term && g.committedTerm == g.ledTerm
 }
 
 // StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its entry cache, with this

@@ -61,8 +61,6 @@ type Group struct {
 	shippedCommittedIndex uint64
 	// committedTerm is the highest term of an entry that this process knows to be committed.
 	committedTerm uint64
-	// ledTerm is the latest term in which this process was the leader, or zero.
-	ledTerm uint64
 	// advancedAt is when the entry cache or closed last advanced.
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.

@@ -30,6 +30,7 @@ type logReplay struct {
 type replayedGroup struct {
 	state   baseRecord
 	entries []raftpb.Entry // consecutive
+	ledTerm uint64
 }
 
 func newLogReplay() *logReplay {
@@ -176,9 +177,12 @@ func (r *logReplay) replayRecord(decoded record) {
 		g := r.getGroup(decoded.group)
 		g.state = *decoded
 		if decoded.dropsEntries {
-			g.entries = nil
+			g.entries, g.ledTerm = nil, 0
 		}
 		r.joinedGroups[decoded.group] = true
+	case *leaderCommitRecord:
+		g := r.getGroup(decoded.group)
+		g.ledTerm, g.state.hardState.Commit = decoded.term, decoded.commitIndex
 	case *discardRecord:
 		delete(r.groups, decoded.group)
 	case *diskRecord:
@@ -223,6 +227,7 @@ func (r *logReplay) buildLogs() (map[clusterid.GroupID]*raftLog, error) {
 			return nil, fmt.Errorf("%w: the start of the log of group %d is missing", wal.ErrCorrupt, id)
 		}
 		log := newRaftLog(&g.state)
+		log.ledTerm, log.savedCommitIndex = g.ledTerm, log.hardState.Commit
 		assertNoError(log.Append(g.entries))
 		if commit := log.hardState.Commit; commit < base || commit > log.getLastIndex() {
 			return nil, fmt.Errorf("%w: commit index %d of group %d is outside [%d, %d]",

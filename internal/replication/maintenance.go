@@ -164,6 +164,7 @@ func (m *Manager) compactLogs(t tick) error {
 	}
 	for _, log := range logs {
 		m.writer.addRecord(log.getBaseRecord())
+		m.addLeaderCommitRecord(log)
 	}
 	if err := m.syncAndUnlock(); err != nil {
 		return err

@@ -48,6 +48,8 @@ type member struct {
 	offeredBase uint64
 	// refusedCommitIndex is the leader's commit index in the last append for which the disk had no space.
 	refusedCommitIndex uint64
+	// previousCommitIndex was the commit index at the previous tick.
+	previousCommitIndex uint64
 	// compactionIndex was the committed index at the last periodic compaction.
 	compactionIndex    uint64
 	followersMatchedAt time.Duration // when no follower last lacked a flushed entry
@@ -263,6 +265,7 @@ func (m *member) commitEntries(request *raftpb.Message) {
 			m.applyMembershipChange(entry)
 		} else if l := m.leadership; l != nil && entry.Term == l.term {
 			l.uncommittedSize -= len(entry.Data)
+			m.recordLedTerm(l.term)
 		}
 	}
 	for _, response := range request.Responses {
@@ -287,7 +290,6 @@ func (m *member) observeRole() {
 	g.observeLeader(getNode(status.Lead), status.Term)
 	if isLeader && m.leadership == nil {
 		g.logger.Info("elected leader", "term", status.Term)
-		g.ledTerm = status.Term
 		m.startLeadership(status.Term)
 	}
 }

@@ -32,6 +32,8 @@ type raftLog struct {
 	// configurations holds the results of the membership changes in (base.Index, committedIndex].
 	configurations []raftpb.SnapshotMetadata
 	committedIndex uint64
+	// ledTerm is that of the last leaderCommitRecord, or zero. savedCommitIndex is the commit index of the last record.
+	ledTerm, savedCommitIndex uint64
 
 	requiredSequence uint64
 	// marks is ascending by sequence; the first mark's index is at most base.Index.

@@ -20,6 +20,7 @@ const (
 	recordCeiling
 	recordIncarnationHistory
 	recordConfirmation
+	recordLeaderCommit
 )
 
 var recordConstructors = [...]func() record{
@@ -31,6 +32,7 @@ var recordConstructors = [...]func() record{
 	recordCeiling:            func() record { return new(ceilingRecord) },
 	recordIncarnationHistory: func() record { return new(incarnationHistoryRecord) },
 	recordConfirmation:       func() record { return new(confirmationRecord) },
+	recordLeaderCommit:       func() record { return new(leaderCommitRecord) },
 }
 
 type record interface {

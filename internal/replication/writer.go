@@ -63,7 +63,7 @@ func (m *Manager) writeEntries(log *raftLog, entries []raftpb.Entry) {
 	if len(entries) > 0 {
 		r.previousIndex = entries[0].Index - 1
 	}
-	log.requiredSequence = m.writer.addRecord(r)
+	log.requiredSequence, log.savedCommitIndex = m.writer.addRecord(r), log.hardState.Commit
 	r.entries = nil
 	m.writer.hasOnlyCopy = m.writer.hasOnlyCopy || log.isOnlyVoter()
 }

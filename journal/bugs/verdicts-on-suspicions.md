@@ -8,7 +8,7 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | Suspicion | Verdict | Evidence or test |
 | --- | --- | --- |
 | A surviving group commits on a lost group's answer from before the fence, so a commit is kept in part | [Fixed](query-answer-outlives-fence.md) | `TestS20SurvivorIgnoresAnAnswerFromBeforeAFence`. The variant with a paused node relies on the query's timeout, and has no test |
-| A recovery commits an aborted transaction from a surviving voter's log | [Fixed](recovery-commits-refused-transaction.md) for a leader that has not restarted. Confirmed and open otherwise | `TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted`; the expected failure `TestRecoveryFromARestartedLeaderStillGivesARefusedCommit` |
+| A recovery commits an aborted transaction from a surviving voter's log | [Fixed](recovery-commits-refused-transaction.md) if the entry's leader survives. Otherwise it has no fix | `TestS20RecoveryOmitsTheEntriesThatASurvivingLeaderNeverCommitted`; the expected failure `TestRecoveryFromAFollowerStillGivesARefusedCommit` |
 | A recovery omits the end of a survivor's log, with an acknowledged commit, if a later leader is known | No bug: the commit lies above the printed timestamp | The other choice is the bug of the previous row. `TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut`. One attempt to lose such a commit kept it, since no survivor knew of the later leader |
 | A recovery uses a copy that lacks up to 10 s, while a current one is only unreachable | [Fixed](recovery-ignores-reported-entries.md) below the region's frontier. Later entries are the accepted loss | `TestS20OutdatedSourceIsNotUsedWhileACurrentCopyIsUnreachable` |
 | A second loss of a region just after its recovery loses old rows, if the new standbys lag | No bug if the region enforces a loss. Not examined otherwise, where the command warns | With the export stopped, the first recovery failed and deleted nothing. After the second loss all 100 rows were recovered |

@@ -1018,6 +1018,7 @@ type ReplicaState struct {
 	LastWrite           int64                  `protobuf:"varint,12,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
 	CheckpointIndex     uint64                 `protobuf:"varint,13,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	CheckpointTimestamp int64                  `protobuf:"varint,14,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
+	LedTerm             uint64                 `protobuf:"varint,15,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1146,6 +1147,13 @@ func (x *ReplicaState) GetCheckpointIndex() uint64 {
 func (x *ReplicaState) GetCheckpointTimestamp() int64 {
 	if x != nil {
 		return x.CheckpointTimestamp
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLedTerm() uint64 {
+	if x != nil {
+		return x.LedTerm
 	}
 	return 0
 }
@@ -1401,7 +1409,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2 .regionsql.recovery.ReplicaStateR\x05value:\x028\x01\x1aY\n" +
 	"\tLogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .regionsql.recovery.WitnessedLogR\x05value:\x028\x01\"\xea\x03\n" +
+	"\x05value\x18\x02 \x01(\v2 .regionsql.recovery.WitnessedLogR\x05value:\x028\x01\"\x85\x04\n" +
 	"\fReplicaState\x12\x1b\n" +
 	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
@@ -1421,7 +1429,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"last_write\x18\f \x01(\x03R\tlastWrite\x12)\n" +
 	"\x10checkpoint_index\x18\r \x01(\x04R\x0fcheckpointIndex\x121\n" +
-	"\x14checkpoint_timestamp\x18\x0e \x01(\x03R\x13checkpointTimestamp\"\xde\x01\n" +
+	"\x14checkpoint_timestamp\x18\x0e \x01(\x03R\x13checkpointTimestamp\x12\x19\n" +
+	"\bled_term\x18\x0f \x01(\x04R\aledTerm\"\xde\x01\n" +
 	"\fWitnessedLog\x124\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1c.regionsql.recovery.LogRangeR\x06ranges\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
