@@ -227,7 +227,7 @@ func (g *Group) installSnapshot() {
 	})
 	g.appliedIndex, g.durableIndex = install.index, install.index
 	if g.entryCache.GetLastIndex() < install.index {
-		g.entryCache = shipping.NewEntryCache(install.index)
+		g.entryCache, g.advancedAt = shipping.NewEntryCache(install.index), g.manager.now
 	}
 	g.subscriber.ScheduleRewind()
 }

@@ -490,7 +490,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Notifications of one node left the order of their commits](notifications-leave-commit-order.md) | Overlapping commits are published by timestamp |
 | [An orderly restart disconnected a distant listener](restart-disconnects-listener.md) | A stopping node waits while its followers poll |
 | [An unread slot showed `reserved` after a recovery had taken its changes](unread-slot-outlives-recovery.md) | The check of the quotas invalidates it |
-| [A recovery committed a transaction that had failed with `40001`](recovery-commits-refused-transaction.md) | A surviving leader applies only what it has committed. Open after its restart |
+| [A recovery committed a transaction that had failed with `40001`](recovery-commits-refused-transaction.md) | A leader logs its commit index, which limits the survivors. No fix exists if it is lost |
 | [The documented ways in and out failed](documented-moves-fail.md) | The pages have the missing steps, and run as tests |
 | [Any trigger made a load look up one parent at a time](trigger-serializes-parent-lookups.md) | Only an active `BEFORE` trigger does |
 | [A feed reverted an escrow update](identical-update-reverts-escrow.md) | An update that changed no value was sent after it, with the earlier row |

@@ -13,6 +13,9 @@ and acknowledged the rest. Those commits lie above the printed timestamp, like a
 
 A first fix kept the leader's term and commit index in memory. So it failed after a restart, and if a follower with the same entry had survived too. The leader now logs both, within two ticks of a commit.
 
+That exposed a second bug, in `TestS20SourceRemembersAReleaseAcrossARestart`. Of equal replicas a recovery prefers the one that advanced first, but a snapshot did not count as an advance.
+So a replacement node's copy of the survivor could replace the survivor as the source. It now counts.
+
 **What has no fix.** A follower whose leader is lost too applies its whole log. Take an entry e that it has synced, and of whose fate it has heard nothing:
 
 1. A quorum has e, the leader acknowledges it, and all other voters are destroyed.

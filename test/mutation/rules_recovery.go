@@ -63,7 +63,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS21RebootsElsewhereLoseNoDurableCommitOfADestroyedRegion", "recovery/final_frontier.go",
 		"final > logged.Regions[region].Frontier", "final < 0"},
 	{"recovery", "TestS21FinalFrontierNeedsEveryCommittedGlobalEntry", "recovery/final_frontier.go",
-		"HasQuorum(lacksLog)", "HasQuorum(lacksLog) && false"},
+		"if p.nodes.lacksLogsOfQuorum(", "if false && p.nodes.lacksLogsOfQuorum("},
 	{"recovery", "TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion", "placement/registry.go",
 		"ForbidsBulk: true", ""},
 	{"recovery", "TestS21ReadReplicaReplacesTheLostStandbyOfADestroyedRegion", "kv/host/standby.go",
