@@ -124,7 +124,7 @@ type changePlan struct {
 	locks   []sessionlock.Lock
 }
 
-func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string, mayHaveOrphans func(schema.OID) bool) (subscription.Session, error) {
+func (e *Engine) openApplySession(ctx context.Context, parameters map[string]string) (subscription.Session, error) {
 	login, err := e.StartLogin(ctx, parameters)
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (e *Engine) openApplySession(ctx context.Context, parameters map[string]str
 	if err != nil {
 		return nil, err
 	}
-	s.execution.SkipsForeignKeys, s.execution.MayHaveOrphans = true, mayHaveOrphans
+	s.execution.SkipsForeignKeys = true
 	s.executor.ConfineRoutines()
 	return &applySession{backgroundSession: newBackgroundSession(ctx, s, output)}, nil
 }
@@ -180,7 +180,7 @@ func (a *applySession) ApplyChanges(changes *dml.KeyedChanges) error {
 	})
 }
 
-func (a *applySession) FinishWrites() (orphanedKeys []schema.OID, err error) {
+func (a *applySession) FinishWrites() (orphanTables []schema.OID, err error) {
 	if len(a.execution.DeferredTriggers) > 0 {
 		_, err = a.Run("SET CONSTRAINTS ALL IMMEDIATE")
 	}
@@ -190,12 +190,12 @@ func (a *applySession) FinishWrites() (orphanedKeys []schema.OID, err error) {
 			found, err := dml.MoveChildrenToParents(x.NewEnvironment(""), &x.Context, x.Context.DeferredKeys[start:end], func(table *schema.Table) error {
 				return x.Txn.UseTables(sqltxn.ListInsertLocks(x.Txn.Schema.Catalog, table))
 			})
-			orphanedKeys = append(orphanedKeys, found...)
+			orphanTables = append(orphanTables, found...)
 			return err
 		})
 		start = end
 	}
-	return orphanedKeys, err
+	return orphanTables, err
 }
 
 func (a *applySession) TruncateAlone(table string) error {

@@ -23,7 +23,10 @@ PostgreSQL's published security fixes established, for the features that exist h
 **The first fix of subscriptions was incomplete.** A model that reviewed it found that a default `setval(...)`, or one that calls a function without `EXECUTE`, still had the
 superuser's privileges: only the body of a routine was confined. `Executor.ConfineWrite` now switches the role after the plan's privilege checks, for the execution of a change, a `COPY` and the
 triggers of a `TRUNCATE`. That is below the replay, and a deferred trigger still switches at its call. Tests: `TestBuiltinFunctionsOfATableRunAsItsOwner` and `TestDefaultNeedsThePrivilegesOfTheTablesOwner`.
-Cost: the owner needs the privileges for its defaults. A write through a partitioned table has one role, so partitions with unrelated owners are not isolated from each other, except in their triggers.
+Cost: the owner needs the privileges for its defaults.
+
+**So was the second.** The same model found that a write through a partitioned table had one role, so one partition's checks ran as the unrelated owner of another. `Host.ConfineToTable` now switches
+for each row's checks, generated columns, index expressions, partition keys and trigger conditions, if the partition's role differs. Test: `TestCodeOfEachPartitionRunsAsItsOwner`.
 
 **The fix of row expiry caused a regression.** The same model found that a partition's rows never expired if the parent's owner lacked `USAGE` on the partition's schema, because the `DELETE`
 resolved its target by name as that role. `Environment.AuthorizedTarget` exempts that one name. Test: `TestExpiryNeedsNoUsageOnThePartitionsSchema`.

@@ -20,7 +20,8 @@ The session records each key under which a misplaced child may be stored, and mo
 
 The first plan refused orphans at the commit. That was a wrong guess: lookups read every region if the parent is missing, so orphans are visible, and a deleted parent did not stop a subscription before.
 But the parent of an orphan may arrive in any later transaction. A search for children after every new parent would scan a child table without an index in each batch.
-So the progress row lists the foreign keys that have had an orphan, and only those cause the search. All do before the upgrade is finalized, or if two subscriptions write the tables.
+So only a foreign key with `MayHaveOrphans` causes the search, or every one before the upgrade is finalized.
+The first version kept that list in the progress row, where [no client's insert saw it](../bugs/client-parent-misses-orphans.md).
 A model that reviewed this measured the search: 100,000 new parents took 22.8 s instead of 3.4 s, with regions 80 ms apart.
 
 ## The initial copy

@@ -3,13 +3,9 @@
 package knownissues
 
 import (
-	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
@@ -26,31 +22,4 @@ func TestCopyOfADomainColumnStillGivesAPrivilegeError(t *testing.T) {
 	servertest.Execute(t, connection, "CREATE TABLE base_copy AS SELECT total::int FROM t")
 	_, err := connection.Exec(t.Context(), "CREATE TABLE domain_copy AS SELECT total FROM t")
 	testutil.ExpectError(t, err, pgerrcode.InsufficientPrivilege)
-}
-
-// Executor.ConfineWrite chooses one role for all partitions of a statement's target.
-func TestSubscriptionStillGivesAPartitionTheRoleOfAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		subscriber := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
-		servertest.Execute(t, subscriber, "CREATE DATABASE publisher")
-		config := subscriber.Config()
-		config.Database = "publisher"
-		publisher, err := pgx.ConnectConfig(t.Context(), config)
-		testutil.RequireNoError(t, err)
-		defer publisher.Close(t.Context())
-		servertest.Execute(t, publisher, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE PUBLICATION p FOR ALL TABLES")
-		servertest.Execute(t, subscriber, `CREATE ROLE first_owner; CREATE ROLE second_owner; CREATE TABLE callers (name name); GRANT ALL ON callers TO PUBLIC;
-			CREATE FUNCTION record_caller() RETURNS bool LANGUAGE sql AS 'INSERT INTO public.callers VALUES (current_user) RETURNING true';
-			CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
-			CREATE TABLE t_1 PARTITION OF t (CHECK (record_caller())) FOR VALUES IN (1); ALTER TABLE t_1 OWNER TO first_owner;
-			CREATE TABLE t_2 PARTITION OF t (CHECK (record_caller())) FOR VALUES IN (2); ALTER TABLE t_2 OWNER TO second_owner`)
-		servertest.Execute(t, subscriber, fmt.Sprintf(
-			"CREATE SUBSCRIPTION s CONNECTION 'host=%s user=root password=%s dbname=publisher sslmode=disable' PUBLICATION p",
-			servertest.GetHost(1), servertest.RootPassword))
-		servertest.WaitUntilTrue(t, subscriber, time.Minute, "SELECT count(*) = 2 FROM t")
-		servertest.Execute(t, subscriber, "DROP SUBSCRIPTION s")
-		if roleCount := servertest.QueryValue[int](t, subscriber, "SELECT count(DISTINCT name) FROM callers"); roleCount != 1 {
-			t.Errorf("the checks ran as %d roles, expected the wrong 1; %s", roleCount, removalHint)
-		}
-	})
 }

@@ -98,7 +98,6 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 	})
 	var constraints []*pg_query.Constraint
 	var set, reset []*pg_query.Node
-	var validated []string
 	for _, command := range commands {
 		b.checkCancellation()
 		switch command.Subtype {
@@ -113,7 +112,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 		case pg_query.AlterTableType_AT_AddConstraint:
 			constraints = append(constraints, command.Def.GetConstraint())
 		case pg_query.AlterTableType_AT_ValidateConstraint:
-			validated = append(validated, command.Name)
+			b.validatedNames = append(b.validatedNames, command.Name)
 		case pg_query.AlterTableType_AT_SetRelOptions:
 			set = append(set, command.Def.GetList().Items...)
 		case pg_query.AlterTableType_AT_SetOptions, pg_query.AlterTableType_AT_ResetOptions:
@@ -127,7 +126,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 		}
 	}
 	b.addConstraints(constraints)
-	for _, name := range validated {
+	for _, name := range b.validatedNames {
 		if constraint, _ := resolveConstraint(b.table, name); constraint != nil {
 			constraint.NotValid = false
 		} else {

@@ -17,6 +17,8 @@ type tableBuilder struct {
 	original, table *schema.Table
 	// change collects what the existing rows need.
 	change schema.Change
+	// validatedNames has the constraints of VALIDATE CONSTRAINT.
+	validatedNames []string
 	// fillDefaults has the default with which each column of change.Fill was added.
 	fillDefaults map[kvrow.ColumnID]string
 	// constraintNames is valid during addConstraints, which frees no name.

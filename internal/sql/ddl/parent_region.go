@@ -60,6 +60,7 @@ func (b *tableBuilder) applyRegionFrom() {
 		var shared schema.SharedRegion
 		if !key.NotValid && slices.Equal(slices.Sorted(slices.Values(key.Columns)), columns) {
 			shared.Column, shared.ParentColumn = b.table.Locality.RegionColumn, b.resolveParentRegion(key)
+			shared.MayHaveOrphans = key.SharedRegion.MayHaveOrphans && !slices.Contains(b.validatedNames, key.Name)
 			// A key of this statement keeps its OID, which orders the referential actions.
 			if shared != key.SharedRegion && b.isStoredConstraint(key.OID) {
 				key.OID = b.allocateOID() // It is a stricter constraint, which the stored rows have yet to pass.

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/exec"
@@ -24,7 +25,7 @@ import (
 //   - the former one of a parent,
 //   - if the foreign key has orphans, that of a new parent with each other region.
 //
-// MoveChildrenToParents precedes the commit, and resolves them.
+// MoveChildrenToParents precedes the commit, and resolves them. Any other session moves orphans by addOrphanMoves.
 
 // regionReference is a foreign key of region_from, as its parent sees it.
 type regionReference struct {
@@ -55,16 +56,42 @@ func (b *batch) deferParentChange(change *rowChange) {
 		if change.oldRow != nil && countNulls(change.oldRow, r.parentOrdinals) == 0 {
 			addKey(appendProjection(nil, change.oldRow, r.parentOrdinals))
 		}
-		declared := r.parentOrdinals[:len(r.ForeignKey.Columns)]
-		if change.newRow == nil || change.keepsColumns(declared) || countNulls(change.newRow, declared) > 0 || !s.MayHaveOrphans(r.ForeignKey.OID) {
-			continue
-		}
-		for _, home := range b.layout.Homes {
-			if home != change.newHome {
-				addKey(append(appendProjection(nil, change.newRow, declared), types.NewString(s.Regions[home-1])))
+		if r.ForeignKey.SharedRegion.MayHaveOrphans || !canRecordOrphans(s) {
+			for _, values := range b.listOrphanKeys(change, r.parentOrdinals) {
+				addKey(values)
 			}
 		}
 	}
+}
+
+// canRecordOrphans reports whether all nodes know schema.SharedRegion.MayHaveOrphans.
+func canRecordOrphans(s *exec.State) bool {
+	return s.Txn.GetClusterVersion() >= clusterversion.Version6
+}
+
+// listOrphanKeys returns the key that change gives a parent, if that is new, with each other region. parentOrdinals ends
+// with the region column.
+func (b *batch) listOrphanKeys(change *rowChange, parentOrdinals []int) (keys [][]types.Value) {
+	declared := parentOrdinals[:len(parentOrdinals)-1]
+	if change.newRow == nil || change.keepsColumns(declared) || countNulls(change.newRow, declared) > 0 {
+		return nil
+	}
+	for _, home := range b.layout.Homes {
+		if home != change.newHome {
+			keys = append(keys, append(appendProjection(nil, change.newRow, declared), types.NewString(b.state.Regions[home-1])))
+		}
+	}
+	return keys
+}
+
+// addOrphanMoves queues the moves of the orphans of r to the parent that change gives them.
+func (q *eventQueue) addOrphanMoves(w *rowWriter, r *reference, change *rowChange) error {
+	for _, values := range w.listOrphanKeys(change, r.parentOrdinals) {
+		if err := q.addEvent(w, &r.kind, appendProjection(values, change.newRow, r.parentOrdinals)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deferRegionKey adds key to s.DeferredKeys. Beyond maxDeferredKeys, one without values stands for all children.
@@ -79,11 +106,11 @@ func deferRegionKey(s *exec.State, key exec.DeferredKey) {
 }
 
 // MoveChildrenToParents moves the children under deferred, which are among c.DeferredKeys, to the homes of their parents.
-// It may add further keys. It returns the foreign keys that have orphans, unless c.MayHaveOrphans knows of them.
+// It may add further keys. It returns the tables that have orphans, of which it may omit those whose descriptors say so.
 // useTable is called for each table that it may write.
 func MoveChildrenToParents(
 	environment *plan.Environment, c *exec.Context, deferred []exec.DeferredKey, useTable func(*schema.Table) error,
-) (orphanedKeys []schema.OID, err error) {
+) (orphanTables []schema.OID, err error) {
 	scope, movers := plan.NewScope(environment), map[schema.OID]*childMover{}
 	var ordered []*childMover
 	for _, key := range deferred {
@@ -111,10 +138,10 @@ func MoveChildrenToParents(
 		if err := mover.run(queue); err != nil {
 			return nil, err
 		} else if mover.hasOrphans {
-			orphanedKeys = append(orphanedKeys, mover.OID)
+			orphanTables = append(orphanTables, mover.child.table.OID)
 		}
 	}
-	return orphanedKeys, nil
+	return orphanTables, nil
 }
 
 // childMover resolves the deferred keys of one foreign key.
@@ -209,8 +236,10 @@ func (m *childMover) resolveChecks(q *eventQueue) error {
 	q.movesChildren = true
 	if err := q.runEvents(); err != nil {
 		return err
-	} else if err := findOrphan(s, conflicting, nil); err != nil || m.hasOrphans || s.MayHaveOrphans(m.OID) {
+	} else if err := findOrphan(s, conflicting, nil); err != nil || m.hasOrphans || !canRecordOrphans(s) {
 		return err
+	} else if m.SharedRegion.MayHaveOrphans && m.child.table.Change == nil { // A Change may be a validation, which clears the field.
+		return nil
 	}
 	err = findOrphan(s, parentless, nil)
 	if m.hasOrphans = err != nil && pgerror.GetCode(err) == pgerrcode.ForeignKeyViolation; m.hasOrphans {

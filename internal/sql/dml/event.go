@@ -113,6 +113,11 @@ func (q *eventQueue) addKeyEvents(w *rowWriter, change *rowChange) error {
 		w.deferParentChange(change)
 	}
 	for _, r := range w.references {
+		if r.SharedRegion.MayHaveOrphans && r.event == parentMoved && !q.state.SkipsForeignKeys {
+			if err := q.addOrphanMoves(w, r, change); err != nil {
+				return err
+			}
+		}
 		if q.state.SkipsForeignKeys && !(q.movesChildren && r.event == parentMoved) || !r.isCausedBy(w.batch, change) {
 			continue
 		}

@@ -37,6 +37,11 @@ func (d *checkDescriber) describeInsert(n *insertion) {
 	for _, key := range n.foreignKeys {
 		d.describeForeignKey(key)
 	}
+	for _, r := range n.references {
+		if r.SharedRegion.MayHaveOrphans && r.event == parentMoved {
+			d.addLine("Move of orphans", r.Name+" on "+r.child.table.Name, inAllRegions)
+		}
+	}
 	if n.conflict != nil {
 		d.describeChange(n.writer, false, listOrdinals(n.conflict.assignments))
 	}

@@ -24,7 +24,8 @@ func (g *writerGroup) addInsertedParents(scope *plan.Scope) error {
 				return r.OID == incoming.ForeignKey.OID && r.event == parentKeyChanged
 			})
 			isChild := func(w *writer) bool { return w.table.OID == incoming.Child.OID }
-			if !isInserted && !changesKey || !incoming.ForeignKey.SharesRegion() || !slices.ContainsFunc(g.writers, isChild) {
+			mayPrecedeParent := incoming.ForeignKey.SharedRegion.MayHaveOrphans || slices.ContainsFunc(g.writers, isChild)
+			if !isInserted && !changesKey || !incoming.ForeignKey.SharesRegion() || !mayPrecedeParent {
 				continue
 			}
 			if err := parent.addReference(scope, incoming, parentMoved); err != nil {

@@ -194,6 +194,9 @@ func (r *router) endMutation(s *exec.State, err error) error {
 }
 
 func (l *leaf) containsRow(s *exec.State) (bool, error) {
+	if restore := confineToTable(s, l.table); restore != nil {
+		defer restore()
+	}
 	result, err := l.condition.Eval(s)
 	return result.Bool(), err
 }

@@ -13,7 +13,9 @@ import (
 type partitionSearch struct {
 	// leaf is set, and nothing else, for a partition that stores rows.
 	leaf *leaf
-	keys []exec.Expr
+	// keys are the expressions of the partition key of table.
+	table *schema.Table
+	keys  []exec.Expr
 	// bounds is sorted. It has the start of each range, or each listed value.
 	bounds []searchBound
 	// nullPartition and defaultPartition may be nil.
@@ -41,6 +43,7 @@ func (r *router) compileSearch(scope *plan.Scope, relation *schema.Table) (*part
 	if search.leaf != nil {
 		return search, nil
 	}
+	search.table = relation
 	for _, text := range relation.PartitionKey.Expressions {
 		key, err := scope.CompileStoredExpression(text)
 		if err != nil {
@@ -95,6 +98,9 @@ func (p *partitionSearch) findLeaf(s *exec.State) (*leaf, error) {
 
 // findCandidate returns the partition whose bound has the row's key, or nil.
 func (p *partitionSearch) findCandidate(s *exec.State) (_ *partitionSearch, err error) {
+	if restore := confineToTable(s, p.table); restore != nil {
+		defer restore()
+	}
 	key := make([]plan.BoundValue, len(p.keys))
 	for i := range key {
 		if key[i].Value, err = p.keys[i].Eval(s); err != nil || key[i].IsNull() {

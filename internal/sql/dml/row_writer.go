@@ -4,6 +4,7 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -57,6 +58,15 @@ func (b *batch) applyDurability() {
 	}
 }
 
+// confineToTable precedes the evaluation of the stored expressions of relation. A subscription has a superuser's
+// privileges, and one statement writes partitions with different owners. restore may be nil.
+func confineToTable(s *exec.State, relation *schema.Table) (restore func()) {
+	if !s.SkipsForeignKeys {
+		return nil
+	}
+	return s.Host.ConfineToTable(relation)
+}
+
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (w *rowWriter) write(change rowChange) error {
 	w.applyDurability()
@@ -75,6 +85,9 @@ func (w *rowWriter) write(change rowChange) error {
 
 // completeRow sets the region and the hidden and generated columns of change.newRow, and enforces NOT NULL and CHECK.
 func (b *batch) completeRow(change *rowChange) error {
+	if restore := confineToTable(b.state, b.table); restore != nil {
+		defer restore()
+	}
 	row := change.newRow
 	if b.parentRegion != nil {
 		if err := b.parentRegion.fillRegion(b, change); err != nil {
@@ -99,6 +112,9 @@ func (b *batch) completeRow(change *rowChange) error {
 }
 
 func (w *rowWriter) writeCompleted(change rowChange) (err error) {
+	if restore := confineToTable(w.state, w.table); restore != nil {
+		defer restore()
+	}
 	if err := w.checkRowUnchanged(change.oldRow); err != nil {
 		return err
 	}

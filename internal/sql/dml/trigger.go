@@ -136,6 +136,9 @@ func (t *trigger) isEnabled(s *exec.State, oldRow, newRow []types.Value) (bool, 
 	if isActive := t.IsActive(s.IsReplica); !isActive || t.condition == nil {
 		return isActive, nil
 	}
+	if restore := confineToTable(s, t.set.writer.table); restore != nil {
+		defer restore()
+	}
 	copy(t.set.writer.getSlots(s, t.oldSlot), oldRow)
 	copy(t.set.writer.getSlots(s, t.newSlot), newRow)
 	result, err := t.condition.Eval(s)

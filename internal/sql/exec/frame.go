@@ -82,6 +82,9 @@ type Host interface {
 	// DropPrivilegesTo is RestrictTo if current_user has the privileges of user, and else does nothing. It never raises
 	// privileges, because the session controls the search path by which the functions of user resolve names.
 	DropPrivilegesTo(user schema.OID) (restore func())
+	// ConfineToTable makes the role of the expressions of relation the current_user, in the session of a subscription.
+	// restore may be nil.
+	ConfineToTable(relation *schema.Table) (restore func())
 	// AllowCallsOf also lets expressions call the routines on which author has EXECUTE. Zero stands for no role.
 	AllowCallsOf(author schema.OID) (previous schema.OID)
 	// ForbidWrites makes each statement that can write one of relations fail, until the call of restore. A schema change

@@ -74,8 +74,6 @@ type Context struct {
 	SkipsForeignKeys bool
 	// TruncatesAlone lets TRUNCATE ignore the tables that reference its targets.
 	TruncatesAlone bool
-	// MayHaveOrphans accompanies SkipsForeignKeys. It takes the OID of a foreign key of region_from.
-	MayHaveOrphans func(foreignKey uint32) bool
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
 }

@@ -19,6 +19,7 @@ func (x *Executor) ConfineRoutines() { x.confinement.isEnabled = true }
 
 // ConfineWrite precedes the rows that a statement writes to relation or its partitions, and follows the check of the
 // statement's own privileges. Until restore, which may be nil, their owner is the current_user of all expressions.
+// Of several owners it takes one with few privileges, and leaves the expressions of each partition to ConfineToTable.
 func (x *Executor) ConfineWrite(relation *schema.Table) (restore func()) {
 	c := &x.confinement
 	if !c.isEnabled || c.isWriting || x.Call.Activation != nil {
@@ -31,7 +32,35 @@ func (x *Executor) ConfineWrite(relation *schema.Table) (restore func()) {
 			c.role = role
 		}
 	}
-	if catalog.IsSuperuser(c.role) {
+	return x.dropToConfinedRole()
+}
+
+// ConfineToTable implements exec.Host.
+func (h planHost) ConfineToTable(relation *schema.Table) (restore func()) {
+	c := &h.confinement
+	if !c.isEnabled || h.Call.Activation != nil {
+		return nil
+	}
+	role := h.Txn.Schema.Catalog.GetExpressionRole(relation)
+	if role == c.role && (c.isWriting || h.Txn.Schema.Catalog.IsSuperuser(role)) {
+		return nil
+	}
+	outer, previous := *c, h.SetActingUser(0)
+	c.role, c.isWriting = role, false
+	restoreUser := h.dropToConfinedRole()
+	return func() {
+		if restoreUser != nil {
+			restoreUser()
+		}
+		*c = outer
+		h.SetActingUser(previous)
+	}
+}
+
+// dropToConfinedRole makes confinement.role the current_user. restore may be nil.
+func (x *Executor) dropToConfinedRole() (restore func()) {
+	c := &x.confinement
+	if x.Txn.Schema.Catalog.IsSuperuser(c.role) {
 		return nil
 	}
 	wasRestricted := x.Context.IsRestricted

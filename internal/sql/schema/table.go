@@ -234,7 +234,12 @@ type ForeignKey struct {
 }
 
 // SharedRegion holds the region columns of the two tables of a foreign key.
-type SharedRegion struct{ Column, ParentColumn kvrow.ColumnID }
+type SharedRegion struct {
+	Column, ParentColumn kvrow.ColumnID
+	// MayHaveOrphans is set before a subscription commits a child without its parent, and until the next validation. Every
+	// writer then moves the children of a new parent key out of the other regions.
+	MayHaveOrphans bool `json:",omitzero" version:"6"`
+}
 
 // SharesRegion reports whether each child must be in its parent's region.
 func (k *ForeignKey) SharesRegion() bool { return k.SharedRegion != SharedRegion{} }

@@ -235,11 +235,16 @@ func (e *Editor) listAffected(changed []OID) []OID {
 	return slices.Compact(affected)
 }
 
-// listNewParents returns the tables that child references and that original, which may be nil, did not.
+// listNewParents returns the tables that child references and that original, which may be nil, did not, or with another
+// value of MayHaveOrphans.
 func listNewParents(original, child *Table) (parents []OID) {
 	for _, key := range child.ListEnforcedForeignKeys() {
 		hasSameParent := func(other ForeignKey) bool { return other.Parent == key.Parent }
-		if original == nil || !slices.ContainsFunc(original.ListEnforcedForeignKeys(), hasSameParent) {
+		differsInOrphans := func(other ForeignKey) bool {
+			return hasSameParent(other) && other.SharedRegion.MayHaveOrphans != key.SharedRegion.MayHaveOrphans
+		}
+		if original == nil || !slices.ContainsFunc(original.ListEnforcedForeignKeys(), hasSameParent) ||
+			slices.ContainsFunc(original.ListEnforcedForeignKeys(), differsInOrphans) {
 			parents = append(parents, key.Parent)
 		}
 	}

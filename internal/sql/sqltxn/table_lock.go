@@ -78,10 +78,13 @@ func (l *tableLockSet) addWrite(relation *schema.Table, command schema.Privilege
 			l.addLock(key.Parent, sessionlock.RowShare)
 		}
 	}
-	if command == schema.Insert {
-		return
-	}
 	for _, reference := range l.catalog.ListReferences(relation.OID) {
+		if command == schema.Insert {
+			if reference.ForeignKey.SharedRegion.MayHaveOrphans {
+				l.addWrite(reference.Child, schema.Update)
+			}
+			continue
+		}
 		action := reference.ForeignKey.OnUpdate
 		if command == schema.Delete {
 			action = reference.ForeignKey.OnDelete

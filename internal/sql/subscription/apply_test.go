@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 const (
@@ -127,6 +131,50 @@ func TestChildrenEndInTheirParentsRegion(t *testing.T) {
 			// The sums keep the joins from relying on the regions.
 			f.checkRows("(SELECT l.* FROM lines l JOIN orders o ON o.id + 0 = order_id + 0 WHERE o.region <> l.region)", "")
 			f.checkRows("(SELECT n.* FROM notes n JOIN lines l ON l.id + 0 = line_id + 0 WHERE l.region <> n.region)", "")
+		}
+	})
+}
+
+func TestClientMovesOrphansToTheirParent(t *testing.T) {
+	runWithFixture(t, threeRegions, func(f *fixture) {
+		const byRow = " WITH (locality = 'regional_by_row', region_column = 'region'"
+		f.execute(f.publisher, `CREATE TABLE lines (order_id int PRIMARY KEY); INSERT INTO lines SELECT generate_series(1, 7);
+			CREATE TABLE notes (line_id int PRIMARY KEY); INSERT INTO notes SELECT * FROM lines`)
+		f.execute(f.subscriber, "CREATE TABLE orders (id int PRIMARY KEY, region text)"+byRow+")",
+			"CREATE TABLE lines (order_id int PRIMARY KEY REFERENCES orders, region text)"+byRow+", region_from = 'order_id')",
+			"CREATE TABLE notes (line_id int PRIMARY KEY REFERENCES lines, region text)"+byRow+", region_from = 'line_id')")
+		// This transaction has begun before the first orphan.
+		early := f.connectToSubscriber(3)
+		f.execute(early, "BEGIN", "INSERT INTO orders VALUES (7, 'eu-west')")
+		f.execute(f.subscriber, createSubscription)
+		servertest.WaitUntilTrue(f, f.subscriber, time.Minute, "SELECT count(*) = 7 FROM notes")
+		if _, err := early.Exec(f.Context(), "COMMIT"); err != nil {
+			f.execute(early, "INSERT INTO orders VALUES (7, 'eu-west')")
+		}
+		f.execute(f.subscriber, "DROP SUBSCRIPTION s", "ALTER TABLE lines ADD quantity int", "CREATE INDEX ON lines (quantity)",
+			"INSERT INTO orders VALUES (1, 'eu-west'), (12, 'eu-west')", "UPDATE orders SET id = 2 WHERE id = 12",
+			"INSERT INTO orders VALUES (3, 'eu-west') ON CONFLICT DO NOTHING",
+			"MERGE INTO orders USING (SELECT 4 AS n) s ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n, 'eu-west')")
+		_, err := servertest.CopyIn(f.Context(), f.subscriber.PgConn(), strings.NewReader("5\teu-west\n"), "COPY orders FROM STDIN")
+		testutil.RequireNoError(f, err)
+		f.checkError("WITH o AS (INSERT INTO orders VALUES (6, 'eu-west')) INSERT INTO lines VALUES (6, 'eu-west')", pgerrcode.UniqueViolation)
+		const validate = "ALTER TABLE lines VALIDATE CONSTRAINT lines_order_id_fkey"
+		f.checkError(validate, pgerrcode.ForeignKeyViolation)
+		f.execute(f.subscriber, "INSERT INTO orders VALUES (6, 'eu-west')")
+		for id := 1; id <= 7; id++ {
+			f.checkRows(fmt.Sprintf("(SELECT l.region, n.region FROM lines l, notes n WHERE order_id = %d AND line_id = %[1]d)", id), "(eu-west,eu-west)")
+		}
+
+		plansMove := func() bool {
+			rows, _ := f.subscriber.Query(f.Context(), "EXPLAIN INSERT INTO orders VALUES (8, 'eu-west')") // CollectRows returns the error.
+			lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+			testutil.RequireNoError(f, err)
+			return strings.Contains(strings.Join(lines, ""), "Move of orphans")
+		}
+		if !plansMove() {
+			f.Error("the plan of a new parent has no move of children")
+		} else if f.execute(f.subscriber, validate); plansMove() {
+			f.Error("the plan of a new parent has a move of children after the validation")
 		}
 	})
 }

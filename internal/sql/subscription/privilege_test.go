@@ -1,6 +1,9 @@
 package subscription_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestCodeOfATableRunsAsItsOwner(t *testing.T) {
 	runWithFixture(t, oneRegion, func(f *fixture) {
@@ -58,4 +61,26 @@ func TestDefaultNeedsThePrivilegesOfTheTablesOwner(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCodeOfEachPartitionRunsAsItsOwner(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
+		f.execute(f.subscriber, `CREATE TABLE t (id int, n int) PARTITION BY LIST (id);
+			CREATE FUNCTION require_role(n int, expected name) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+				$$ BEGIN IF current_user <> expected THEN RAISE 'runs as %, expected %', current_user, expected; END IF; RETURN n; END $$;
+			CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
+		for i, owner := range []string{"first_owner", "second_owner"} {
+			f.execute(f.subscriber, fmt.Sprintf(`CREATE ROLE %s;
+				CREATE TABLE t_%[2]d PARTITION OF t FOR VALUES IN (%[2]d) PARTITION BY LIST (require_role(n, '%[1]s'));
+				CREATE TABLE leaf_%[2]d PARTITION OF t_%[2]d (CHECK (current_user = '%[1]s')) DEFAULT;
+				CREATE INDEX ON leaf_%[2]d (require_role(id, '%[1]s'));
+				CREATE TRIGGER keep_row BEFORE UPDATE ON leaf_%[2]d FOR EACH ROW WHEN (require_role(NEW.n, '%[1]s') > 0) EXECUTE FUNCTION keep_row();
+				ALTER TABLE leaf_%[2]d ENABLE ALWAYS TRIGGER keep_row, OWNER TO %[1]s; ALTER TABLE t_%[2]d OWNER TO %[1]s`, owner, i+1))
+		}
+		f.execute(f.subscriber, "CREATE TABLE t_3 PARTITION OF t (CHECK (current_user = 'root')) DEFAULT", createSubscription)
+		f.waitUntilApplied("t")
+		f.execute(f.publisher, "UPDATE t SET n = 1", "DELETE FROM t WHERE id = 1", "UPDATE t SET id = id - 1", "INSERT INTO t VALUES (3, 2)")
+		f.waitUntilApplied("t")
+	})
 }

@@ -7,7 +7,7 @@
 //   - Every copied table has exactly the publisher's commits before progress.position.
 //   - A transaction commits only if the row still has the progress that its worker last read or wrote. So a change is
 //     applied once, even if an earlier worker's commit arrives late.
-//   - A child of region_from is in its parent's region. If it has no parent, progress.orphanedKeys has its foreign key.
+//   - A child of region_from is in its parent's region. If it has no parent, its foreign key has MayHaveOrphans.
 //   - The publisher's slot advances past a change only after that has committed here.
 package subscription
 
@@ -48,8 +48,8 @@ type Session interface {
 	// ApplyChanges runs changes as one statement.
 	ApplyChanges(changes *dml.KeyedChanges) error
 	// FinishWrites must precede COMMIT. It fires the deferred triggers, and moves the children of region_from to their parents.
-	// It returns the foreign keys that have got orphans.
-	FinishWrites() (orphanedKeys []schema.OID, err error)
+	// It returns the tables that have got orphans.
+	FinishWrites() (orphanTables []schema.OID, err error)
 	// TruncateAlone empties table, which is a quoted name, whatever references it.
 	TruncateAlone(table string) error
 	// Copy runs a COPY FROM STDIN of input.
@@ -68,7 +68,7 @@ type Config struct {
 	Catalogs  *schema.Cache
 	ClusterID string
 	// OpenSession takes the parameters of a startup message. The end of ctx interrupts the session.
-	OpenSession func(ctx context.Context, parameters map[string]string, mayHaveOrphans func(foreignKey schema.OID) bool) (Session, error)
+	OpenSession func(ctx context.Context, parameters map[string]string) (Session, error)
 	// Dial connects to a publisher's TCP address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -160,7 +160,7 @@ func getSubscription(catalog *schema.Catalog, oid schema.OID) *schema.Subscripti
 func (s *Service) runJob(ctx context.Context, execution *jobs.Execution) error {
 	var oid wrapperspb.UInt32Value
 	err := execution.DecodePayload(&oid)
-	for err == nil || errors.Is(err, errSubscriptionChanged) {
+	for err == nil || errors.Is(err, errSubscriptionChanged) || errors.Is(err, errOrphansRecorded) {
 		w := &worker{service: s, execution: execution}
 		err = execution.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) (err error) {
 			if w.catalog, err = s.Catalogs.GetCatalog(ctx, txn); err != nil {
@@ -203,11 +203,9 @@ type progress struct {
 	copyIDs []int64
 	// partialCopyID, unless zero, is that of a copy of which only some parts have committed.
 	partialCopyID int64
-	// orphanedKeys has each foreign key of region_from under which the subscription has left a child without its parent.
-	orphanedKeys []schema.OID
 }
 
-// storesExtendedProgress reports whether all nodes can read partialCopyID and orphanedKeys.
+// storesExtendedProgress reports whether all nodes can read partialCopyID.
 func (s *Service) storesExtendedProgress() bool {
 	return s.Host.GetTopology().IsVersionActive(clusterversion.Version6)
 }
@@ -216,9 +214,8 @@ const (
 	progressIndex                 = 2
 	positionColumn kvrow.ColumnID = 1
 	copyIDsColumn  kvrow.ColumnID = 2
-	// The following columns are absent if they are zero or empty.
+	// partialCopyIDColumn is absent if it is zero.
 	partialCopyIDColumn kvrow.ColumnID = 3
-	orphanedKeysColumn  kvrow.ColumnID = 4
 )
 
 func getProgressKey(subscription schema.OID) []byte {
@@ -240,11 +237,6 @@ func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock
 		p.copyIDs = append(p.copyIDs, int64(binary.BigEndian.Uint64(encoded)))
 	}
 	p.partialCopyID, _ = rows[0].GetInt(partialCopyIDColumn)
-	if fields.SeekColumn(orphanedKeysColumn) {
-		for encoded := range slices.Chunk(fields.Bytes, 4) {
-			p.orphanedKeys = append(p.orphanedKeys, binary.BigEndian.Uint32(encoded))
-		}
-	}
 	return p, nil
 }
 
@@ -256,13 +248,6 @@ func (p progress) encode() kvrow.Row {
 	encoded := kvrow.NewRow(nil).AppendInt(positionColumn, int64(p.position)).AppendBytes(copyIDsColumn, copyIDs)
 	if p.partialCopyID != 0 {
 		encoded = encoded.AppendInt(partialCopyIDColumn, p.partialCopyID)
-	}
-	var orphanedKeys []byte
-	for _, oid := range p.orphanedKeys {
-		orphanedKeys = binary.BigEndian.AppendUint32(orphanedKeys, oid)
-	}
-	if orphanedKeys != nil {
-		encoded = encoded.AppendBytes(orphanedKeysColumn, orphanedKeys)
 	}
 	return encoded
 }

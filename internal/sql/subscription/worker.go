@@ -26,6 +26,7 @@ const catalogPollInterval = 100 * time.Millisecond
 
 var (
 	errSubscriptionChanged = errors.New("the subscription has changed")
+	errOrphansRecorded     = errors.New("the transaction has to be repeated, after a foreign key has got MayHaveOrphans")
 	errSnapshotOutdated    = errors.New("the publisher has changed the table's definition or storage since the snapshot")
 	errProgressChanged     = pgerror.New(pgerrcode.SerializationFailure, "an earlier worker of the subscription has committed")
 )
@@ -42,8 +43,6 @@ type worker struct {
 	isInTransaction bool
 	// latestCommit is the transaction of the latest change that writeBatch has got.
 	latestCommit pglogrepl.LSN
-	// sharedKeys has the foreign keys of region_from whose tables another subscription writes. It is nil until a transaction needs it.
-	sharedKeys map[schema.OID]bool
 }
 
 func (w *worker) updateStatus(update func(*Status)) Status {
@@ -67,7 +66,7 @@ func (w *worker) run(parent context.Context) (err error) {
 		"application_name": "subscription " + w.subscription.Name, "session_replication_role": "replica",
 		"default_transaction_read_only": "off", "idle_session_timeout": "0", "local_only": "off",
 	})
-	if w.session, err = w.service.OpenSession(ctx, parameters, w.mayHaveOrphans); err != nil {
+	if w.session, err = w.service.OpenSession(ctx, parameters); err != nil {
 		return err
 	}
 	defer w.session.Close()
@@ -125,18 +124,18 @@ func (w *worker) begin(ctx context.Context) (err error) {
 	} else if w.catalog, err = w.readCatalog(ctx); err != nil {
 		return err
 	}
-	w.isInTransaction, w.sharedKeys = true, nil
+	w.isInTransaction = true
 	return w.runStatement("BEGIN")
 }
 
 // commit stores next together with the rows of the open transaction.
 func (w *worker) commit(ctx context.Context, next progress) error {
 	oid := w.subscription.OID
-	orphanedKeys, err := w.session.FinishWrites()
+	orphanTables, err := w.session.FinishWrites()
 	if err != nil {
 		return err
-	} else if orphanedKeys != nil {
-		next.orphanedKeys = slices.Compact(slices.Sorted(slices.Values(append(orphanedKeys, next.orphanedKeys...))))
+	} else if slices.ContainsFunc(orphanTables, func(oid schema.OID) bool { return markOrphans(w.catalog.GetTable(oid)) != nil }) {
+		return cmp.Or(w.runStatement("ROLLBACK"), w.recordOrphans(ctx, orphanTables), errOrphansRecorded)
 	}
 	err = w.session.RunInTransaction(oid, func(txn kv.Txn, catalog *schema.Catalog) error {
 		stored, err := readProgress(ctx, txn, oid, kv.LockWait)
@@ -245,16 +244,44 @@ func (w *worker) writeBatch(ctx context.Context, next batch) error {
 	return nil
 }
 
-// mayHaveOrphans is also true if the progress cannot know them: before it has orphanedKeys, or beside another subscription.
-func (w *worker) mayHaveOrphans(foreignKey schema.OID) bool {
-	if w.sharedKeys == nil {
-		w.sharedKeys = map[schema.OID]bool{}
-		for _, child := range w.catalog.FilterTables(func(t *schema.Table) bool { return schema.FindRegionKey(t.ForeignKeys) != nil }) {
-			key := schema.FindRegionKey(child.ForeignKeys)
-			w.sharedKeys[key.OID] = w.isShared(child) || w.isShared(w.catalog.GetTable(key.Parent))
+// recordOrphans commits the results of markOrphans for tables.
+func (w *worker) recordOrphans(ctx context.Context, tables []schema.OID) error {
+	return w.execution.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		catalog, err := w.service.Catalogs.LockCatalog(ctx, txn)
+		if err != nil {
+			return err
+		}
+		editor := catalog.Edit()
+		for _, oid := range tables {
+			if marked := markOrphans(catalog.GetTable(oid)); marked != nil {
+				editor.Put(marked)
+			}
+		}
+		return editor.Save(txn)
+	})
+}
+
+// markOrphans returns a copy of table whose keys of region_from have MayHaveOrphans, or nil if table is nil or equal to that.
+// A validation in progress then fails.
+func markOrphans(table *schema.Table) *schema.Table {
+	if table == nil {
+		return nil
+	}
+	marked := schema.Clone(table)
+	versions := []*schema.Table{marked}
+	if marked.Change != nil {
+		versions = append(versions, marked.Change.Target)
+	}
+	for _, version := range versions {
+		for i := range version.ForeignKeys {
+			key := &version.ForeignKeys[i]
+			key.SharedRegion.MayHaveOrphans = key.SharesRegion()
 		}
 	}
-	return !w.service.storesExtendedProgress() || w.sharedKeys[foreignKey] || slices.Contains(w.progress.orphanedKeys, foreignKey)
+	if schema.Equal(marked, table) {
+		return nil
+	}
+	return marked
 }
 
 // getDepth returns the number of ancestors from which the rows of table take their region. Writing those first saves moves.
