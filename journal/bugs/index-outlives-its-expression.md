@@ -19,3 +19,6 @@ Overloads that differ only in their types still count as called. A row outside a
 tolerated only a list of error classes. It now tolerates every error that the statement has caused. `stored_results.sql` and `false_immutable.sql` test both.
 The same model found that the verification locked the key that an excluded row would have, and so blocked the rows that share it. That read now takes no lock,
 unless it finds an entry of the row, and skips a key that is too long to be stored (`TestRowOutsideAPartialIndexLocksNoKeyOfIt`).
+
+**The first fix was incomplete.** The same model found that a deleted row kept its entry if the function changed both the predicate and the key of a partial index. The key stayed taken, and a row that
+reused the primary key was returned twice. The writer now searches for that entry, but only if the calls have used something mutable. Test: `TestRowLosesItsEntryAfterAChangeOfPredicateAndKey`.

@@ -27,7 +27,10 @@ Matching every schema would let one tenant's index block the functions of all ot
 
 The verification also keeps a row from deleting another row's unique entry. A random test then showed that a wrongly computed key could free one that the same batch had just claimed, so such a key stays taken. A cast to a domain counts like a routine, since a later constraint can make it fail.
 
-The writer cannot notice an entry whose predicate and key have both changed, a surplus token of a GIN index, or one that an online build has left.
+A row that the predicate now excludes may still have an entry. If the key has changed too, only a search finds it, and searching for every such row would make honest partial indexes slow.
+So routines count their steps that are not immutable (`Context.MutableStepCount`). A call without one has taken the same path at all times. The search runs only if both the predicate and the key had such a step.
+
+The writer cannot notice a surplus token of a GIN index, an entry that an online build has left, or a predicate whose built-in function another search path had shadowed.
 So readers of an index that calls a routine always read the row too, which also hides the entries that 0.4.0 has left. Such an entry can still hold a unique key,
 or return a row twice once its primary key is reused, until the index is created again.
 

@@ -20,7 +20,7 @@ import (
 type entryCheck struct {
 	index      *indexRule
 	primaryKey string
-	// key is the computed one, or nil if the expressions have failed.
+	// key is the computed one, or nil if only a search can find the entry.
 	key []byte
 	// writePosition is that of the write of key in batch.writes, or -1 if the row is assumed to have no entry.
 	writePosition int
@@ -55,17 +55,11 @@ func (b *batch) addEntryCheck(index *indexRule, change *rowChange) error {
 		if bytes.Equal(b.oldKey, b.newKey) {
 			check.value = bytes.Clone(b.value)
 		}
-	case index.PredicateCallsRoutine() && !index.KeyCallsRoutine():
-		restoreRounding := b.state.SuspendFloatRounding()
-		copy(b.getSlots(b.state, b.firstSlot), change.oldRow)
-		err := applyAssignments(b.state, index.expressions, change.oldRow)
-		if restoreRounding(); err != nil && !isTransientError(err) {
-			return nil // Such a row never had an entry.
-		} else if err != nil {
+	case index.PredicateCallsRoutine():
+		var mayHaveEntry bool
+		var err error
+		if check.key, mayHaveEntry, err = b.locateExcludedEntry(index, change); !mayHaveEntry || err != nil {
 			return err
-		}
-		if check.key = index.AppendKey(nil, change.oldHome, change.oldRow); len(check.key) > kv.MaxKeyBytes {
-			return nil // Nor has this one.
 		}
 	default:
 		return nil
@@ -73,6 +67,38 @@ func (b *batch) addEntryCheck(index *indexRule, change *rowChange) error {
 	check.primaryKey = string(b.getPrimaryKey(change.oldRow))
 	b.entryChecks = append(b.entryChecks, check)
 	return nil
+}
+
+// locateExcludedEntry returns the key of the entry that the old row of change may have, although the predicate of index
+// now excludes it. The key is nil if it may have been another one when the row was written.
+func (b *batch) locateExcludedEntry(index *indexRule, change *rowChange) (key []byte, mayHaveEntry bool, err error) {
+	s := b.state
+	inputs := b.listReadOrdinals(b.firstSlot, append(listValues(index.expressions), index.predicate)...)
+	isChanged := func(ordinal int) bool { return change.changed&b.table.Columns[ordinal].ID.Set() != 0 }
+	if change.changed&index.ColumnSet == 0 && len(b.newKey) == 0 && !slices.ContainsFunc(inputs, isChanged) {
+		return nil, false, nil // Any entry stays as valid as it was.
+	}
+	defer s.SuspendFloatRounding()()
+	if s.Host != nil {
+		defer s.Host.AllowCallsOf(s.Host.AllowCallsOf(b.expressionRole))
+	}
+	copy(b.getSlots(s, b.firstSlot), change.oldRow)
+	stepCount := s.MutableStepCount
+	if index.KeyCallsRoutine() {
+		if _, err := index.predicate.Eval(s); err != nil && isTransientError(err) {
+			return nil, false, err
+		} else if s.MutableStepCount == stepCount {
+			return nil, false, nil
+		}
+		stepCount = s.MutableStepCount
+	}
+	if err = applyAssignments(s, index.expressions, change.oldRow); err != nil && isTransientError(err) {
+		return nil, false, err
+	} else if isMutable := s.MutableStepCount != stepCount; isMutable || err != nil {
+		return nil, isMutable, nil
+	}
+	key = index.AppendKey(nil, change.oldHome, change.oldRow)
+	return key, len(key) <= kv.MaxKeyBytes, nil
 }
 
 // newOwnerDecoder returns a function that finds the primary key of the row of an entry of index.

@@ -21,7 +21,8 @@ func TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction(t *testing.T) {
 			CREATE FUNCTION shift(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT $1 + current_setting('test.shift')::int $$;
 			CREATE TABLE t (id int PRIMARY KEY, a int, b int REFERENCES parents ON DELETE SET DEFAULT ON UPDATE CASCADE DEFAULT 0, note int,
 				region text DEFAULT 'us-east') WITH (locality = 'regional_by_row', region_column = 'region');
-			CREATE UNIQUE INDEX ON t (shift(a)) INCLUDE (note); CREATE INDEX ON t (shift(b)) INCLUDE (note)`)
+			CREATE UNIQUE INDEX ON t (shift(a)) INCLUDE (note); CREATE INDEX ON t (shift(b)) INCLUDE (note);
+			CREATE INDEX ON t (shift(note)) WHERE shift(a) % 2 = 0`)
 		random := rand.New(rand.NewPCG(1, 2))
 		shapes := []string{
 			"INSERT INTO t VALUES (?, ?, ? % 10, ?), (?, ?, ? % 10, ?) ON CONFLICT DO NOTHING",
@@ -42,6 +43,10 @@ func TestRandomWritesKeepTheEntriesOfAFalselyImmutableFunction(t *testing.T) {
 			if _, err := connection.Exec(t.Context(), statement); err != nil && servertest.GetSQLState(err) != pgerrcode.UniqueViolation {
 				t.Fatalf("%s: %v", statement, err)
 			}
+			const countRepeats = "SELECT count(*) - count(DISTINCT id) FROM t WHERE shift(note) BETWEEN 0 AND 999 AND shift(a) % 2 = 0"
+			if repeatCount := servertest.QueryValue[int](t, connection, countRepeats); repeatCount != 0 {
+				t.Fatalf("after %s the partial index returns %d rows twice", statement, repeatCount)
+			}
 			expected := servertest.QueryValue[string](t, connection, listRows)
 			for _, condition := range []string{" WHERE shift(a) BETWEEN 0 AND 999", " WHERE shift(b) BETWEEN 0 AND 999"} {
 				if actual := servertest.QueryValue[string](t, connection, listRows+condition); actual != expected {
@@ -59,6 +64,8 @@ func TestRowOutsideAPartialIndexLocksNoKeyOfIt(t *testing.T) {
 		servertest.Execute(t, first, `CREATE FUNCTION is_active(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 = 'active' $$;
 			CREATE TABLE users (id int PRIMARY KEY, email text, status text, note text);
 			CREATE UNIQUE INDEX ON users (lower(email)) WHERE is_active(status);
+			CREATE FUNCTION clean(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower($1); END';
+			CREATE UNIQUE INDEX ON users (clean(email)) WHERE is_active(status);
 			INSERT INTO users SELECT generate_series(1, 3), 'ann', 'closed'`)
 		servertest.Execute(t, first, "BEGIN; UPDATE users SET note = 'a' WHERE id = 1; DELETE FROM users WHERE id = 3")
 		servertest.Execute(t, second, "SET lock_timeout = '1s'")
@@ -66,4 +73,37 @@ func TestRowOutsideAPartialIndexLocksNoKeyOfIt(t *testing.T) {
 		servertest.Execute(t, second, "INSERT INTO users VALUES (4, 'ann', 'active')")
 		servertest.Execute(t, first, "COMMIT")
 	})
+}
+
+func TestRowLosesItsEntryAfterAChangeOfPredicateAndKey(t *testing.T) {
+	for name, body := range map[string]string{
+		"setting": "sql AS $$ SELECT $1 + current_setting('test.shift')::int $$",
+		"callee":  "sql RETURN add_setting($1)",
+		"table":   "plpgsql AS $$ DECLARE n int; BEGIN SELECT amount INTO n FROM shifts; RETURN $1 + n; END $$",
+		"cast": `plpgsql AS $$ DECLARE noon timestamp := make_timestamp(2000, 1, 1, 12, 0, 0); instant timestamptz := noon;
+			BEGIN RETURN $1 + extract(hour FROM instant AT TIME ZONE 'UTC') - 12; END $$`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
+				setShift := func(amount int) {
+					servertest.Execute(t, connection, fmt.Sprintf("SET test.shift = %d; UPDATE shifts SET amount = %[1]d; SET TIME ZONE %d", amount, -amount))
+				}
+				servertest.Execute(t, connection, `CREATE TABLE t (id int PRIMARY KEY, day int); CREATE TABLE shifts AS SELECT 0 AS amount;
+					CREATE FUNCTION add_setting(int) RETURNS int IMMUTABLE RETURN $1 + current_setting('test.shift')::int;
+					CREATE FUNCTION shift(int) RETURNS int IMMUTABLE LANGUAGE `+body+`;
+					CREATE UNIQUE INDEX ON t (shift(day)) WHERE shift(day) > 0`)
+				setShift(0)
+				servertest.Execute(t, connection, "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)")
+				setShift(-5)
+				servertest.Execute(t, connection, "DELETE FROM t WHERE id = 1; UPDATE t SET day = 0 WHERE id = 2; UPDATE t SET day = 10 WHERE id = 3")
+				setShift(0)
+				servertest.Execute(t, connection, "INSERT INTO t VALUES (1, 4), (4, 1), (5, 2), (6, 3)")
+				const query = "SELECT array_agg(id ORDER BY id)::text FROM t WHERE shift(day) BETWEEN 1 AND 20 AND shift(day) > 0"
+				if ids, expected := servertest.QueryValue[string](t, connection, query), "{1,3,4,5,6}"; ids != expected {
+					t.Errorf("the index has the rows %s, expected %s", ids, expected)
+				}
+			})
+		})
+	}
 }

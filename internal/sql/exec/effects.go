@@ -82,5 +82,11 @@ func (st *Statement) ReadsTables() bool {
 	return len(st.Accesses) > 0 || st.CallEffects.HasAny(builtin.ReadsTables)
 }
 
+// IsImmutable reports whether the result depends only on the parameters, and on the results of st.Routines.
+func (st *Statement) IsImmutable() bool {
+	return !st.HasStableOperations && !st.HasSessionLiteral && !st.HasCurrentTimeLiteral && !st.DependsOnTimeZone && len(st.Accesses) == 0 &&
+		(len(st.Routines) > 0 || st.CallEffects == 0)
+}
+
 // HasAdvisoryCalls reports whether the statement takes or releases advisory locks.
 func (st *Statement) HasAdvisoryCalls() bool { return st.CallEffects.HasAny(builtin.UsesAdvisoryLocks) }

@@ -74,6 +74,9 @@ type Context struct {
 	SkipsForeignKeys bool
 	// TruncatesAlone lets TRUNCATE ignore the tables that reference its targets.
 	TruncatesAlone bool
+	// MutableStepCount counts the expressions and statements of routines for which Statement.IsImmutable is false. A call
+	// that leaves it unchanged has the same result at any time, whatever the routine's declaration.
+	MutableStepCount uint64
 	// IsRegionDurable stands for commit_durability = 'region'.
 	IsRegionDurable bool
 }

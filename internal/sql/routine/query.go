@@ -32,6 +32,8 @@ type site struct {
 	plan    *executor.Plan
 	rowType types.Type
 	scalar  *exec.Scalar
+	// mutableStepCount is what each execution of plan adds to exec.Context.MutableStepCount.
+	mutableStepCount uint64
 	// validity is the state in which plan was last found.
 	validity planValidity
 }
@@ -78,6 +80,10 @@ func (a *activation) updatePlan(s *site) {
 	found := pgerror.Must(a.executor.FindPlan(executor.Query{Statement: s.statement, LatestPlan: s.plan}, s.parameterTypes))
 	if s.validity = a.getPlanValidity(); found != s.plan {
 		s.plan, s.rowType, s.scalar = found, newRowType(found.Columns), found.NewScalar()
+		// The search path selects the routines that a quoted body calls.
+		if s.mutableStepCount = 0; !found.IsImmutable() || len(found.Routines) > 0 && !s.statement.HasBoundCalls {
+			s.mutableStepCount = 1
+		}
 		// A stable function must not see what another call of the same expression writes, so the two need a frame.
 		isStable := func(routine *schema.Routine) bool { return routine.Volatility == "stable" }
 		if found.CallEffects.HasAny(builtin.RunsStatements) && slices.ContainsFunc(found.Routines, isStable) {
@@ -103,11 +109,13 @@ func (a *activation) evaluate(expression *plpgsql.Query) (types.Value, types.Typ
 	if s.scalar == nil || len(s.plan.Routines) > 0 {
 		return a.evaluateWithCalls(s), s.plan.Columns[0].Type
 	}
+	a.executor.Context.MutableStepCount += s.mutableStepCount
 	return pgerror.Must(s.scalar.Eval(&a.executor.Context, s.parameters)), s.plan.Columns[0].Type
 }
 
 func (a *activation) evaluateWithCalls(s *site) (value types.Value) {
 	x := a.executor
+	x.Context.MutableStepCount += s.mutableStepCount
 	if s.scalar != nil && !a.restartsStatements() {
 		pgerror.Raise(s.plan.CheckPrivileges())
 		defer x.ReserveStack(-s.plan.PlanBytes)
@@ -276,6 +284,7 @@ func (a *activation) streamRows(s *site, visit rowVisitor) (result outcome) {
 		return a.runUtility(s, visit)
 	}
 	a.updatePlan(s)
+	x.Context.MutableStepCount += s.mutableStepCount
 	if result.plan = s.plan; s.plan.ReturnsRows {
 		result.rowType = s.rowType
 	}

@@ -149,6 +149,7 @@ type conversion struct {
 	source, target types.Type
 	scalar         *exec.Scalar
 	parameter      [1]types.Value
+	isImmutable    bool
 }
 
 // refreshTypeCache precedes each use of the cache.
@@ -206,7 +207,9 @@ func (a *activation) convertDifferent(value types.Value, source, target types.Ty
 		return a.convert(value, target.Base(), target)
 	}
 	c := a.findConversion(source, target)
-	c.parameter[0] = value
+	if c.parameter[0] = value; !c.isImmutable {
+		a.executor.Context.MutableStepCount++
+	}
 	return pgerror.Must(c.scalar.Eval(&a.executor.Context, c.parameter[:]))
 }
 
@@ -231,7 +234,7 @@ func (a *activation) findConversion(source, target types.Type) *conversion {
 		}
 	}
 	compiled := pgerror.Must(plan.CompileConversion(a.executor.NewEnvironment(""), source, target))
-	c := &conversion{source: source, target: target, scalar: compiled.NewScalar()}
+	c := &conversion{source: source, target: target, scalar: compiled.NewScalar(), isImmutable: compiled.IsImmutable()}
 	a.conversions = append(a.conversions[:len(a.conversions)%maxCachedConversions], c)
 	return c
 }
