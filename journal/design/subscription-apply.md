@@ -11,7 +11,7 @@ It also relied on the order of parents and children for their regions, although 
 | Every change in the publisher's order | Not built. Alternating parents and children would cost a round trip to another region for each row. |
 | Groups of changes with distinct keys, applied by key | Chosen. `dml.CompileKeyedChanges` locks one row for each change, and passes it to the ordinary row writer. |
 
-The order of different keys is visible only to unique indexes, triggers and regions. A false duplicate leads to a bisection, and a table with a row trigger takes its changes one by one.
+The order of different keys is visible only to unique indexes, triggers and regions. A false duplicate leads to a bisection, and changes that fire a row trigger [keep their order](../bugs/subscription-trigger-round-trips.md).
 The first version compiled each group, which made such changes of a table with 200 partitions 70 times slower. The session now keeps its plans.
 
 ## Regions

@@ -173,8 +173,7 @@ func (w *replicationWorkload) startPair(name, publisherURL, subscriberURL string
 	var members []string
 	for _, table := range w.tables {
 		servertest.Execute(t, pair.publisher, defineTable(table, false, pair.hasRegions))
-		// With the subscriber's triggers each row in another region costs a round trip, which only the small workloads can afford.
-		servertest.Execute(t, pair.subscriber, defineTable(table, true, subscriberURL == clusterURL && w.largeRowCount < 1000))
+		servertest.Execute(t, pair.subscriber, defineTable(table, true, subscriberURL == clusterURL))
 		for _, partition := range table.partitions {
 			members = append(members, partition+table.filter)
 		}

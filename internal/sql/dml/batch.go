@@ -46,6 +46,8 @@ type batch struct {
 	commonParent  commonParent
 	// freshKeyCount counts the unique keys since lockedCount that are fresh, as keyOrigins defines it.
 	freshKeyCount int
+	// absentKeys were absent when lockKeysEarly locked them.
+	absentKeys keySet
 	// serialRecords and parentSearch hold what the execution has read so far.
 	serialRecords map[*indexRule]*table.SerialRecord
 	parentSearch  parentSearch
@@ -107,6 +109,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.execution, b.rowCount, b.failedRow, b.rowNumberOffset, b.comparesVersions = execution, 0, 0, 0, false
 		b.reset()
 		b.writtenRows.reset()
+		b.absentKeys = keySet{}
 		b.events, b.hasExplicitSerialKey = w.group.getQueue(s), false
 		b.recordsOperations = b.needsOperationRecords()
 		if b.regionReferences = nil; s.SkipsForeignKeys && w.layout.RegionOrdinal >= 0 {
@@ -317,7 +320,7 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (er
 	values, isOwnHome := b.claimValues[start:], true
 	visitKeyInHomes(index.Index, b.newKey, homes, func(key []byte) bool {
 		entry := b.getEntry(key)
-		if !entry.isKnown {
+		if entry.isKnown = entry.isKnown || b.isLockedAndAbsent(key); !entry.isKnown {
 			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount + b.rowNumberOffset}, true
 			b.commonParent.addChild(index, row, kvkey.GetPartition(key).Home)
 		}

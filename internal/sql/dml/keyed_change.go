@@ -1,6 +1,8 @@
 package dml
 
 import (
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -147,7 +149,7 @@ func (i *changeIterator) parseValues(values []types.Value, ordinals []int, texts
 
 func (i *changeIterator) Open() (err error) {
 	if i.next = 0; i.search == nil {
-		return nil
+		return i.maybeLockKeysEarly()
 	}
 	keys := make([][]types.Value, len(i.Rows))
 	for index, row := range i.Rows {
@@ -158,6 +160,23 @@ func (i *changeIterator) Open() (err error) {
 	}
 	i.found, err = i.search.lockRows(i.state, keys)
 	return err
+}
+
+// maybeLockKeysEarly precedes insertions.
+func (i *changeIterator) maybeLockKeysEarly() error {
+	w := i.target
+	isActive := func(t *schema.Trigger) bool { return t.IsActive(i.state.IsReplica) }
+	if len(i.Rows) < 2 || w.table.PartitionKey != nil || !slices.ContainsFunc(w.group.beforeTriggers, isActive) {
+		return nil
+	}
+	values := make([]types.Value, len(i.ordinals))
+	return w.getBatch(i.state).lockKeysEarly(i.ordinals, len(i.Rows), func(index int, row []types.Value) error {
+		err := i.parseValues(values, i.ordinals, i.Rows[index].Values)
+		for position, ordinal := range i.ordinals {
+			row[ordinal] = values[position]
+		}
+		return err
+	})
 }
 
 func (i *changeIterator) Next() (bool, error) {

@@ -17,6 +17,7 @@ import (
 // A statement costs up to a round trip to another region, so changes of one table and kind share one dml.KeyedChanges.
 // The changes of one key stay in order, and its consecutive updates become one. The order of different keys can matter to a unique
 // index. So after an error, each half of the changes runs by itself, down to the single change that cannot be applied.
+// Changes that fire row-level triggers keep their order, so only consecutive ones share a statement.
 // The order of tables does not matter to the regions of children, which the commit corrects.
 
 const (
@@ -30,6 +31,10 @@ var operationNames = map[pglogrepl.MessageType]string{
 	insertOperation: "INSERT", updateOperation: "UPDATE", deleteOperation: "DELETE", truncateOperation: "TRUNCATE",
 }
 
+var operationEvents = map[pglogrepl.MessageType]schema.Privileges{
+	insertOperation: schema.Insert, updateOperation: schema.Update, deleteOperation: schema.Delete,
+}
+
 // row has a value for each column of a target.
 type row = []*pglogrepl.TupleDataColumn
 
@@ -40,8 +45,11 @@ type target struct {
 	columns    []*schema.Column
 	keyIndexes []int
 	depth      int
-	// allowsDuplicates is set if the key is the whole row, and hasTriggers if a trigger can observe the order of the changes.
-	allowsDuplicates, hasTriggers bool
+	// allowsDuplicates is set if the key is the whole row.
+	allowsDuplicates bool
+	// triggerEvents has the events for which a row-level trigger can observe the order of the changes. Of those,
+	// singleEvents need a statement for each change.
+	triggerEvents, singleEvents schema.Privileges
 }
 
 // resolveTarget returns nil for a table whose initial copy, from a later snapshot, has the change.
@@ -76,8 +84,25 @@ func (w *worker) resolveTarget(relation *pglogrepl.RelationMessage) (*target, er
 		}
 	}
 	t.depth = getDepth(w.catalog, table)
-	t.hasTriggers = hasActiveTrigger(w.catalog, table, false)
+	for _, trigger := range listActiveTriggers(w.catalog, table) {
+		if !trigger.IsRowLevel {
+			continue
+		}
+		events := trigger.Events
+		if table.PartitionKey != nil { // An update may move its row.
+			events |= schema.Update
+		}
+		if t.triggerEvents |= events; !w.seesEarlierRows(trigger) {
+			t.singleEvents |= events
+		}
+	}
 	return t, nil
+}
+
+// seesEarlierRows reports whether trigger sees exactly the preceding rows of its statement.
+func (w *worker) seesEarlierRows(trigger *schema.Trigger) bool {
+	function := w.catalog.GetRoutine(trigger.Function)
+	return trigger.IsBefore && (function == nil || function.Volatility == "volatile") && len(schema.ListCalledRoutines(trigger.Condition)) == 0
 }
 
 // changeError is the failure of a change in the transaction commit.
@@ -120,6 +145,23 @@ type rowChange struct {
 	*target
 }
 
+func (c rowChange) firesTriggers() bool { return c.triggerEvents&operationEvents[c.operation] != 0 }
+
+func (c rowChange) needsOwnStatement() bool {
+	return c.singleEvents&operationEvents[c.operation] != 0 || c.allowsDuplicates && c.operation != insertOperation
+}
+
+// listKeys returns the old and the new key, as far as c has them.
+func (c rowChange) listKeys() (keys []rowKey) {
+	if c.oldRow != nil {
+		keys = append(keys, c.getKey(c.oldRow))
+	}
+	if c.newRow != nil && len(c.keyIndexes) > 0 && !c.allowsDuplicates {
+		keys = append(keys, c.getNewKey())
+	}
+	return keys
+}
+
 func (w *worker) applyChanges(changes []change) error {
 	targets := map[*pglogrepl.RelationMessage]*target{}
 	var shared []rowChange
@@ -146,8 +188,13 @@ func (w *worker) applyChanges(changes []change) error {
 		t := targets[c.relations[0]]
 		if names == nil && (t == nil || c.operation == truncateOperation) {
 			continue
-		} else if names == nil && !t.hasTriggers && (!t.allowsDuplicates || c.operation == insertOperation) {
-			shared = append(shared, rowChange{c, t})
+		} else if next := (rowChange{c, t}); names == nil && !next.needsOwnStatement() {
+			if len(shared) > 0 && shared[0].firesTriggers() != next.firesTriggers() {
+				if err := flush(); err != nil {
+					return err
+				}
+			}
+			shared = append(shared, next)
 			continue
 		}
 		err := flush()
@@ -178,8 +225,12 @@ func (w *worker) applyOrBisect(changes []rowChange) error {
 	case 1:
 		return describeFailure(changes[0].change, w.applyGroup(changes))
 	}
+	listGroups := groupChanges
+	if changes[0].firesTriggers() {
+		listGroups = groupConsecutiveChanges
+	}
 	err := w.runStatement("SAVEPOINT changes")
-	for _, group := range groupChanges(changes) {
+	for _, group := range listGroups(changes) {
 		if err == nil {
 			err = w.applyGroup(group)
 		}
@@ -253,13 +304,7 @@ func groupChanges(changes []rowChange) (groups [][]rowChange) {
 			firstRound = lastRound + 1 // The table has other columns now, and perhaps another key.
 		}
 		targetsByName[c.name] = c.target
-		var keys []rowKey
-		if c.oldRow != nil {
-			keys = append(keys, c.getKey(c.oldRow))
-		}
-		if c.newRow != nil && len(c.keyIndexes) > 0 && !c.allowsDuplicates {
-			keys = append(keys, c.getNewKey())
-		}
+		keys := c.listKeys()
 		added := &scheduled{c, firstRound}
 		if c.operation == updateOperation && keys[0] == keys[len(keys)-1] {
 			if latest := latestByKey[keys[0]]; latest != nil && latest.target == c.target && latest.newRow != nil && latest.getNewKey() == keys[0] {
@@ -297,6 +342,22 @@ func groupChanges(changes []rowChange) (groups [][]rowChange) {
 		groups[indexes[key]] = append(groups[indexes[key]], s.rowChange)
 	}
 	return groups
+}
+
+// groupConsecutiveChanges is groupChanges, but neither reorders nor merges any.
+func groupConsecutiveChanges(changes []rowChange) (groups [][]rowChange) {
+	start, usedKeys := 0, map[rowKey]bool{}
+	for i, c := range changes {
+		first, keys := changes[start], c.listKeys()
+		if c.target != first.target || c.operation != first.operation || !slices.Equal(c.listAssignedIndexes(), first.listAssignedIndexes()) ||
+			slices.ContainsFunc(keys, func(key rowKey) bool { return usedKeys[key] }) {
+			groups, start, usedKeys = append(groups, changes[start:i]), i, map[rowKey]bool{}
+		}
+		for _, key := range keys {
+			usedKeys[key] = true
+		}
+	}
+	return append(groups, changes[start:])
 }
 
 // applyGroup runs one statement for changes that have the same target, operation and assigned columns.

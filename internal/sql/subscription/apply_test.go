@@ -66,6 +66,33 @@ func TestOnlyRowTriggersFire(t *testing.T) {
 	})
 }
 
+// A statement for each change would take minutes, in round trips to the table's region.
+func TestBeforeTriggersShareStatementsAndSeeEachChange(t *testing.T) {
+	runWithFixture(t, threeRegions, func(f *fixture) {
+		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, n int)")
+		f.execute(f.subscriber, fmt.Sprintf(`CREATE TABLE t (id int PRIMARY KEY, n int) WITH (home_region = '%s');
+			CREATE TABLE audit (event text, total int);
+			CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				INSERT INTO public.audit VALUES (TG_OP, NULL);
+				IF NEW.id < 3 THEN INSERT INTO public.audit SELECT TG_OP || NEW.id, sum(n) FROM public.t WHERE id < 3; END IF;
+				RETURN NEW; END $$;
+			CREATE TRIGGER record BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION record();
+			ALTER TABLE t ENABLE ALWAYS TRIGGER record`, f.cluster.Regions[2]), createSubscription+withoutCopy)
+		f.applyTogether("INSERT INTO t SELECT i, 1 FROM generate_series(1, 3000) i", "UPDATE t SET n = 10", "UPDATE t SET n = 100 WHERE id = 1",
+			"DELETE FROM t WHERE id > 1", "UPDATE t SET n = 0")
+		f.waitUntilApplied("t")
+		f.checkRows("(SELECT event, count(*), sum(total) FROM audit GROUP BY 1)",
+			"(INSERT,3000,) (INSERT1,1,) (INSERT2,1,1) (UPDATE,3002,) (UPDATE1,3,122) (UPDATE2,1,11)")
+		// Neither a stored row nor one of the same statement escapes the check of its key.
+		f.execute(f.subscriber, "CREATE UNIQUE INDEX ON t (n)")
+		f.execute(f.publisher, "INSERT INTO t VALUES (10, 1), (11, 0)")
+		f.execute(f.subscriber, "ALTER SUBSCRIPTION s SKIP (lsn = '"+f.waitForFailure(`\(id\)=\(11\) of the transaction at (\S+): duplicate`)[1]+"')")
+		f.execute(f.publisher, "INSERT INTO t VALUES (12, 2), (13, 2), (14, 3)")
+		f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
+		f.waitForFailure(`\(id\)=\(13\).*duplicate`)
+	})
+}
+
 func TestKeyWithoutLocalPrimaryKey(t *testing.T) {
 	runWithFixture(t, oneRegion, func(f *fixture) {
 		f.execute(f.publisher, "CREATE TABLE t (id int PRIMARY KEY, n int)")

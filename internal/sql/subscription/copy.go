@@ -113,7 +113,7 @@ func (w *worker) isShared(table *schema.Table) bool {
 
 // canCopyInParts reports whether removePartialCopy would undo exactly the copy of table.
 func (w *worker) canCopyInParts(table *schema.Table) (bool, error) {
-	if !w.service.storesExtendedProgress() || w.isShared(table) || hasActiveTrigger(w.catalog, table, true) {
+	if !w.service.storesExtendedProgress() || w.isShared(table) || listActiveTriggers(w.catalog, table) != nil {
 		return false, nil
 	}
 	rowCount, err := w.session.Run(fmt.Sprintf("SELECT FROM %s LIMIT 1", getTableName(w.catalog, table)))

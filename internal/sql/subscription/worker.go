@@ -298,11 +298,16 @@ func getDepth(catalog *schema.Catalog, table *schema.Table) (depth int) {
 	}
 }
 
-// hasActiveTrigger reports whether a row-level trigger of table or its partitions fires for a subscription, or any
-// trigger if includesStatementLevel is set.
-func hasActiveTrigger(catalog *schema.Catalog, table *schema.Table, includesStatementLevel bool) bool {
-	isActive := func(t *schema.Trigger) bool { return t.IsActive(true) && (t.IsRowLevel || includesStatementLevel) }
-	return slices.ContainsFunc(append(catalog.ListDescendants(table), table), func(t *schema.Table) bool { return slices.ContainsFunc(t.Triggers, isActive) })
+// listActiveTriggers returns the triggers of table and its partitions that fire for a subscription.
+func listActiveTriggers(catalog *schema.Catalog, table *schema.Table) (active []*schema.Trigger) {
+	for _, t := range append(catalog.ListDescendants(table), table) {
+		for _, trigger := range t.Triggers {
+			if trigger.IsActive(true) {
+				active = append(active, trigger)
+			}
+		}
+	}
+	return active
 }
 
 // isTransient reports whether the cause of err is not the change that got it.
@@ -321,7 +326,7 @@ func addContext(err error, format string, arguments ...any) error {
 	extended := *failure
 	extended.Message, extended.Position = fmt.Sprintf(format, arguments...)+": "+failure.Message, 0
 	if failure.Detail != "" {
-		extended.Message += ": " + failure.Detail
+		extended.Message, extended.Detail = extended.Message+": "+failure.Detail, ""
 	}
 	if failure.IsRaised {
 		return jobs.MarkFinal(&extended)
