@@ -50,7 +50,7 @@ func TestS2BoundsIgnoreWrongClocks(t *testing.T) {
 func TestS2BoundsEndWithTheirReadings(t *testing.T) {
 	recordBoth := func(clock *Clock, slowOffset, fastOffset time.Duration, isTrusted bool) {
 		for peer, offset := range []time.Duration{slowOffset, fastOffset} {
-			clock.RecordMeasurement(uint32(peer), Measurement{time.Now(), time.Now(), getTrueTime().Add(offset), isTrusted, Spread{}, false})
+			clock.RecordMeasurement(uint32(peer), Measurement{time.Now(), time.Now(), getTrueTime().Add(offset), isTrusted, Spread{}, false, false})
 		}
 	}
 	for name, invalidate := range map[string]func(*Clock){
@@ -103,7 +103,7 @@ func TestS1BoundsHoldUnderDriftAndAsymmetry(t *testing.T) {
 				sleepAndCheck(40 * millisecond)
 				reading := readPeer()
 				sleepAndCheck(40 * millisecond)
-				clock.RecordMeasurement(1, Measurement{sent, time.Now(), reading, true, Spread{}, false})
+				clock.RecordMeasurement(1, Measurement{sent, time.Now(), reading, true, Spread{}, false, false})
 				sleepAndCheck(400 * millisecond)
 			}
 		})

@@ -58,7 +58,7 @@ type Clock struct {
 	// hasQuorum, unless nil, is the function of SetQuorumCheck.
 	hasQuorum  func(peers []uint32) bool
 	errorBound errorBound
-	// isProvisional is set until a quorum has agreed with the clock since its start or its last step.
+	// isProvisional is set until a quorum, or every serving peer, has agreed with the clock since its start or its last step.
 	isProvisional bool
 	// hasSeveralPeers is set once two peers have been measured.
 	hasSeveralPeers bool

@@ -38,7 +38,7 @@ func measurePeers(clock *Clock, peers []peerClock) {
 	for i, peer := range peers {
 		now := time.Now()
 		physical := Timestamp(now.UnixNano()).Add(peer.offset - peer.roundTrip/2)
-		clock.RecordMeasurement(uint32(i), Measurement{now.Add(-peer.roundTrip), now, physical, !peer.untrusted, Spread{}, false})
+		clock.RecordMeasurement(uint32(i), Measurement{now.Add(-peer.roundTrip), now, physical, !peer.untrusted, Spread{}, false, false})
 	}
 	clock.EvaluateOffsets()
 }

@@ -53,6 +53,7 @@ type sample struct {
 	uncertainty time.Duration // half the round trip
 	receiveTime time.Duration // monotonic
 	trusted     bool          // the peer trusted its own clock
+	isConfirmed bool          // and that clock was not provisional
 	spread      Spread
 }
 
@@ -78,8 +79,8 @@ type Measurement struct {
 	Physical Timestamp
 	Trusted  bool
 	Spread   Spread
-	// IsQuorumVerified is the peer's IsQuorumVerified.
-	IsQuorumVerified bool
+	// IsQuorumVerified and IsConfirmed are the results of the peer's methods of those names.
+	IsQuorumVerified, IsConfirmed bool
 }
 
 // Check returns a 58R01 error while this node must not serve (S2). Call it after taking the
@@ -148,6 +149,13 @@ func (c *Clock) IsTrusted() bool {
 	return c.state == stateTrusted
 }
 
+// IsConfirmed reports whether the clock is trusted, and not provisional.
+func (c *Clock) IsConfirmed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state == stateTrusted && !c.isProvisional
+}
+
 // SetFloor makes Check fail until the clock is above every timestamp issued before a restart.
 // Those were at most E ahead of a correct clock; stored, the highest timestamp found on disk,
 // covers a clock that was set back in between.
@@ -192,7 +200,8 @@ func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 	sent, received := measurement.Sent.Sub(c.start), measurement.Received.Sub(c.start)
 	uncertainty := (received - sent) / 2
 	next := sample{
-		measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted, measurement.Spread,
+		measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted, measurement.IsConfirmed,
+		measurement.Spread,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -205,7 +214,7 @@ func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 		c.MarkQuorumVerified()
 	}
 	if previous, found := c.samples[peer]; found && previous.supersedes(next) {
-		previous.spread = next.spread
+		previous.spread, previous.isConfirmed = next.spread, next.isConfirmed
 		next = previous
 	}
 	c.samples[peer] = next
@@ -245,7 +254,7 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	votes, isOutlier := c.countVotesLocked(base, true), c.isOutlierLocked(base)
 	if c.hasQuorum != nil && (c.state != stateTrusted || c.isProvisional) {
 		// Neighbours that started together confirm each other, however wrong they are. So a reachable quorum must agree.
-		c.isProvisional = !c.hasQuorum(c.listAgreeingPeersLocked(base))
+		c.isProvisional = !c.hasQuorum(c.listAgreeingPeersLocked(base)) && (c.lacksQuorumLocked() || !c.agreesWithServingPeersLocked(base))
 		isOutlier = isOutlier || c.isProvisional && !c.lacksQuorumLocked()
 	}
 	if c.state == stateTrusted {
@@ -308,6 +317,18 @@ func (c *Clock) listAgreeingPeersLocked(base Timestamp) (peers []uint32) {
 	return peers
 }
 
+// agreesWithServingPeersLocked reports whether base is estimated within E of every trusted peer, one of which is confirmed.
+// That replaces the agreement of a quorum, whose other clocks may have been excluded.
+func (c *Clock) agreesWithServingPeersLocked(base Timestamp) (hasConfirmedPeer bool) {
+	for _, sample := range c.samples {
+		if sample.trusted && sample.estimateDistance(base) > c.maxOffset {
+			return false
+		}
+		hasConfirmedPeer = hasConfirmedPeer || sample.trusted && sample.isConfirmed
+	}
+	return hasConfirmedPeer
+}
+
 // voteCounts classifies the peers by their offset from the local clock.
 type voteCounts struct {
 	total     int
@@ -353,14 +374,17 @@ func (c *Clock) isRefutedLocked(votes voteCounts) bool {
 func (c *Clock) isOutlierLocked(base Timestamp) bool {
 	for _, divergent := range c.samples {
 		divergentBase, isDivergent := divergent.getFarthestBase(base), divergent.estimateDistance(base) > c.maxOffset
+		isProven := divergent.base.Sub(base).Abs()-divergent.uncertainty > c.maxOffset
 		if c.state == stateTrusted {
-			divergentBase = divergent.base
-			isDivergent = divergent.trusted && divergent.base.Sub(base).Abs()-divergent.uncertainty > c.maxOffset
+			divergentBase, isDivergent = divergent.base, divergent.trusted && isProven
 		}
 		if !isDivergent {
 			continue
 		}
 		clockCount, nearerCount := 1, 0
+		if !isProven {
+			clockCount = 0 // A serving peer yields only to proof, so this clock must not win a tie against it.
+		}
 		for _, other := range c.samples {
 			if !other.trusted {
 				continue

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 )
 
@@ -89,6 +90,11 @@ func (r *heartbeatReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.LossToCaller)
 	codec.Bool(c, &r.IsQuorumVerified)
 }
+
+// heartbeatTrailer follows a heartbeatReply once the cluster requires version 6.
+type heartbeatTrailer struct{ IsConfirmed bool }
+
+func (r *heartbeatTrailer) Code(c *codec.Codec) { codec.Bool(c, &r.IsConfirmed) }
 
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
 // none, and it has passed its floor. Call it before anything takes a timestamp, so that a wrong
@@ -268,7 +274,11 @@ func (p *peer) measureClock() {
 	sent := time.Now()
 	c.sendRequest(methodHeartbeat, nil, func(payload []byte, err error) {
 		var reply heartbeatReply
-		if err != nil || codec.Decode(payload, &reply) != nil {
+		var trailer heartbeatTrailer
+		if err == nil {
+			payload, err = codec.DecodePrefix(payload, &reply)
+		}
+		if err != nil || len(payload) > 0 && codec.Decode(payload, &trailer) != nil {
 			return
 		}
 		received := time.Now()
@@ -277,7 +287,7 @@ func (p *peer) measureClock() {
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
 			hlc.Measurement{
 				Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread,
-				IsQuorumVerified: reply.IsQuorumVerified,
+				IsQuorumVerified: reply.IsQuorumVerified, IsConfirmed: trailer.IsConfirmed,
 			})
 	})
 }
@@ -291,5 +301,9 @@ func (t *Transport) handleHeartbeat(request Request) {
 	if request.connection != nil {
 		reply.LossToCaller = request.connection.traffic.loss.getRate()
 	}
-	request.Reply(codec.Append(nil, &reply))
+	payload := codec.Append(nil, &reply)
+	if t.GetRequiredVersion() >= clusterversion.Version6 {
+		payload = codec.Append(payload, &heartbeatTrailer{clock.IsConfirmed()})
+	}
+	request.Reply(payload)
 }
