@@ -32,6 +32,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A region's logs do not reach their witnesses; regionsql node status names it"
+      - alert: RegionsqlArchiveStalled
+        expr: max(regionsql_problems{kind="archive_stalled"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lags by over a minute; regionsql archive status has its last error"
       - alert: RegionsqlFeedNearQuota
         expr: max(regionsql_problems{kind="feed_near_quota"}) > 0
         labels: {severity: warning}

@@ -13,6 +13,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
@@ -32,6 +33,8 @@ type Usage struct {
 	Feed                      string
 	RetainedBytes, QuotaBytes uint64
 	InvalidReason             string
+	// ArchivedThrough is the confirmed timestamp of an archive, and zero for a replication slot.
+	ArchivedThrough hlc.Timestamp `json:"-"`
 	// lacksSpace is set if the node's disk cannot take the feed's next changes.
 	lacksSpace bool
 }
@@ -118,6 +121,9 @@ func (s *Service) measureUsage(measured *Feed) Usage {
 	usage := Usage{
 		Feed: measured.Name, InvalidReason: measured.InvalidReason,
 		QuotaBytes: cmp.Or(measured.QuotaBytes, diskBytes/defaultQuotaDivisor, unknownDiskQuotaBytes),
+	}
+	if len(measured.Slot) == 0 {
+		usage.ArchivedThrough = measured.Confirmed
 	}
 	if !s.HasDiskSpace() {
 		usage.QuotaBytes = min(usage.QuotaBytes, diskBytes/fullDiskQuotaDivisor)

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -9,10 +10,17 @@ import (
 	"regionsql/internal/topology"
 )
 
-// diagnoseFeeds reports the replication slots and archives that have lost changes, or soon will.
+// maxArchiveLag exceeds a few rounds of the archive, and a failover of its job.
+const maxArchiveLag = time.Minute
+
+// diagnoseFeeds reports the replication slots and archives that have lost changes, or soon will, and an archive that stores none.
 func (m *Monitor) diagnoseFeeds(view *topology.Topology) (problems Problems) {
 	node := m.Placement.Host.Node
 	for _, usage := range m.Feeds.ListUsages() {
+		if through := usage.ArchivedThrough; through != 0 && m.Placement.Host.Clock.Physical().Sub(through) > maxArchiveLag {
+			problems = append(problems, Problem{Kind: ArchiveStalled, Message: "the archive has stored no change since " +
+				through.Time().UTC().Format(time.RFC3339) + "; see regionsql archive status"})
+		}
 		if usage.InvalidReason != "" {
 			problems = append(problems, Problem{Kind: FeedInvalidated, Message: usage.Feed + " was invalidated because " + usage.InvalidReason})
 		} else if usage.NeedsAlert() {

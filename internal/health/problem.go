@@ -32,6 +32,7 @@ const (
 	GroupUnderReplicated Kind = "group_under_replicated"
 	ExportStalled        Kind = "export_stalled"
 	GroupUnrecoverable   Kind = "group_unrecoverable"
+	ArchiveStalled       Kind = "archive_stalled"
 	FeedNearQuota        Kind = "feed_near_quota"
 	FeedInvalidated      Kind = "feed_invalidated"
 )
@@ -40,7 +41,7 @@ const (
 var Kinds = []Kind{
 	CertificateExpired, NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining,
 	VoteWithheld, GroupUnavailable, SchemaUnreadable, ExportStalled, GroupUnderReplicated, GroupUnrecoverable,
-	FeedNearQuota, FeedInvalidated, ClockUnsynchronized,
+	ArchiveStalled, FeedNearQuota, FeedInvalidated, ClockUnsynchronized,
 }
 
 // Problem is one current fault.
