@@ -98,6 +98,25 @@ func TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows(t *testing.T) {
 	})
 }
 
+// No column of a table with rows owns these sequences. A multiple of a value says nothing of its sequence.
+func TestS21RecoveryAdvancesTheSequencesOfDefaultsAndOfParentTables(t *testing.T) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)"
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1 AS smallint; CREATE SEQUENCE s2 AS smallint; CREATE SEQUENCE s3 AS smallint;
+			CREATE SEQUENCE s4 AS smallint; CREATE DOMAIN number AS int DEFAULT nextval('s2');
+			CREATE TABLE invoices (amount int, plain smallint DEFAULT nextval('s1'), in_domain number, cast_value int DEFAULT nextval('s3')::int,
+				multiple int DEFAULT nextval('s4') * 2, identity smallint GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (amount);
+			CREATE TABLE all_invoices PARTITION OF invoices DEFAULT`)
+		loseGlobalEntries(t, cluster, insert)
+		recoverPartially(t, cluster, `Recovered region us-east.\n(Sequence \S+(s1|s2|s3|identity_seq) has skipped to the value 5000 .*\n){4}Index`)
+		servertest.Execute(t, connection, insert)
+		for _, column := range []string{"plain", "in_domain", "cast_value", "identity"} {
+			expectTrue(t, connection, "SELECT count(DISTINCT "+column+") = 10000 FROM invoices")
+		}
+	})
+}
+
 // An advance to the explicit value would leave too few.
 func TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows(t *testing.T) {
 	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {

@@ -7,7 +7,11 @@ The check named the sequence, but did not advance it, because an explicit key ne
 
 **Fix.** The check runs a conditional `setval` to the last kept value. Only if that takes over half of the remaining values does it leave the decision to the operator.
 
-**What remains.** Values that are drawn before the check, and sequences without an owning column. The check must scan the table, which may be in a region that is still lost.
-`TestPartialRecoveryStillGivesRepeatedValuesOfAnUnownedSequence` shows the second case. Following the defaults of columns would miss the values that clients and triggers draw.
+It first followed only a column that owns the sequence. It now also follows a default that is a plain `nextval`, also that of a domain, and the sequences of a partition's ancestors, which it had missed even for identity columns.
 
-**Test.** `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`.
+**What has no fix.** A value that a client, a trigger or a larger expression draws. The reservation is in no surviving log, and nothing says which column has the value, or in which form.
+`TestPartialRecoveryStillGivesRepeatedValuesOfASequenceWithoutAColumn` shows that.
+
+**What remains.** Values that are drawn before the check. It must scan the table, which may be in a region that is still lost.
+
+**Tests.** `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`, `TestS21RecoveryAdvancesTheSequencesOfDefaultsAndOfParentTables`.

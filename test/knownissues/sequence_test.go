@@ -14,9 +14,9 @@ import (
 )
 
 // Node 3 has the rows, but not the global entries that reserved their values, which exceed what the recovery skips.
-func TestPartialRecoveryStillGivesRepeatedValuesOfAnUnownedSequence(t *testing.T) {
+func TestPartialRecoveryStillGivesRepeatedValuesOfASequenceWithoutAColumn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 5000)"
+		const insert = "INSERT INTO invoices (unowned) SELECT nextval('numbers') FROM generate_series(1, 5000)"
 		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}})
 		connection := cluster.Connect(3)
 		recoverPartially := func(name string) {
@@ -24,7 +24,7 @@ func TestPartialRecoveryStillGivesRepeatedValuesOfAnUnownedSequence(t *testing.T
 			testutil.RequireNoError(t, err)
 		}
 		servertest.Execute(t, connection, `CREATE SEQUENCE numbers AS smallint;
-			CREATE TABLE invoices (amount int, owned smallserial, unowned smallint DEFAULT nextval('numbers'))`)
+			CREATE TABLE invoices (owned smallserial, unowned smallint)`)
 		registry := cluster.GetServer(3).Placement().Registry
 		registry.Merge(&topology.GroupFence{Group: clusterid.GlobalGroup, Version: 1, ClusterEpoch: 1}) // It stops only the global replica.
 		servertest.Execute(t, cluster.Connect(1), insert)

@@ -246,12 +246,12 @@ func (c *IntegrityChecker) FindLastColumn(primaryPairs []kv.Pair) error {
 	return nil
 }
 
-// FindLastUnreservedValue advances last to each value of primaryPairs, in the column that owns sequence, that sequence
+// FindLastUnreservedValue advances last to each value of primaryPairs, in column, that sequence
 // has yet to reserve. last.IsCalled is false until there is one.
 func (c *IntegrityChecker) FindLastUnreservedValue(
-	sequence *schema.Sequence, primaryPairs []kv.Pair, last *table.SequencePosition,
+	sequence *schema.Sequence, column kvrow.ColumnID, primaryPairs []kv.Pair, last *table.SequencePosition,
 ) error {
-	ordinal := c.table.GetOrdinal(sequence.OwnerColumn)
+	ordinal := c.table.GetOrdinal(column)
 	reserved, err := table.ReadUntrackedPosition(c.state.Ctx, c.state.Txn, sequence)
 	if err != nil || ordinal < 0 || !c.table.Columns[ordinal].Type.IsInteger() {
 		return err
