@@ -107,7 +107,7 @@ func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records 
 	if err != nil {
 		return err
 	}
-	destroyed, running := plan.listDestroyedGroups(view)
+	destroyed, running := plan.listDestroyedGroups(view, s.Host.GetExports().LostGroups)
 	start.FinalReports = plan.listFinalReports(view)
 	start.LostGroups, start.Topology = destroyed, codec.Append(nil, view.Merge(s.PlanFences(view, running)...))
 	if err := s.callNodes(ctx, nodeStates{source}, start); err != nil {

@@ -67,14 +67,16 @@ func (p *GlobalPlan) classifyRegions(view *topology.Topology) {
 	}
 }
 
-// listDestroyedGroups returns the groups of the destroyed regions, and those of them that have a quorum. Without a fence,
-// those would accept commits that their region's recovery discards.
-func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, running []clusterid.GroupID) {
+// listDestroyedGroups returns the groups of the destroyed regions, and those of them and of earlierGroups that have a quorum.
+// Without a fence, those would accept commits that their region's recovery discards. earlierGroups are those of an earlier
+// recovery, whose excluded voters this one may admit.
+func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology, earlierGroups []clusterid.GroupID) (destroyed, running []clusterid.GroupID) {
 	for _, group := range view.ListGroups() {
-		if !slices.Contains(p.destroyedRegions, group.Partition.Home) {
+		if slices.Contains(p.destroyedRegions, group.Partition.Home) {
+			destroyed = append(destroyed, group.ID)
+		} else if !slices.Contains(earlierGroups, group.ID) {
 			continue
 		}
-		destroyed = append(destroyed, group.ID)
 		if group.HasQuorum(func(node clusterid.NodeID) bool { return p.nodes.findNode(node) != nil }) {
 			running = append(running, group.ID)
 		}

@@ -13,9 +13,12 @@ the new log cannot tell, so it leaves the command to one that has it.
 
 **Options not taken.** Excluding every such node would discard the regional rows of real survivors. Emptying only its global replica would keep regional rows that used lost entries.
 
-**What remains.** An excluded node that has no lost entry still rejoins this way. If the attempt on the excluded nodes is completed, which needs `--destroyed`
+An excluded node without a lost entry still rejoins this way, and that had a second bug. Its region was named as destroyed, but its group had no fence, because it had no quorum then.
+It acknowledged new commits, which the region's recovery discarded. Each global recovery now also fences the running groups that an earlier one has given up.
+
+**What remains.** If the attempt on the excluded nodes is completed, which needs `--destroyed`
 with the name of a running region, that is the known split of the cluster.
 
-**Test.** `TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode`.
+**Tests.** `TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode`, `TestS21ExcludedNodeWithALaterFenceLosesNoCommit`.
 
 **Cost.** None outside a recovery.

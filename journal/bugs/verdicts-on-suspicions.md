@@ -12,12 +12,12 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | A recovery omits the end of a survivor's log, with an acknowledged commit, if a later leader is known | No bug: the commit lies above the printed timestamp | The other choice is the bug of the previous row. `TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut`. One attempt to lose such a commit kept it, since no survivor knew of the later leader |
 | A recovery uses a copy that lacks up to 10 s, while a current one is only unreachable | [Fixed](recovery-ignores-reported-entries.md) below the region's frontier. Later entries are the accepted loss | `TestS20OutdatedSourceIsNotUsedWhileACurrentCopyIsUnreachable` |
 | A second loss of a region just after its recovery loses old rows, if the new standbys lag | No bug if the region enforces a loss. Not examined otherwise, where the command warns | With the export stopped, the first recovery failed and deleted nothing. After the second loss all 100 rows were recovered |
-| A recovery that is begun on an excluded node makes it a member | [Fixed](excluded-node-rejoins-by-later-fence.md) for a node with lost entries | `TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode` |
+| A recovery that is begun on an excluded node makes it a member | [Fixed](excluded-node-rejoins-by-later-fence.md). A node without lost entries rejoins, and its groups lost commits until they were fenced | `TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode`, `TestS21ExcludedNodeWithALaterFenceLosesNoCommit` |
 | `region recover global` on one isolated node splits a running cluster | Confirmed earlier, and open | It is the split of [the known issues](../../docs/known-issues.md). Naming each unreachable voter would add a confirmation, and prevent no split |
 | Statements during a global recovery misread the rows of lost schema changes, or use an index that lacks rows | [Fixed](unfinished-global-recovery-misreads.md) | `TestS21UnfinishedGlobalRecoveryMisreadsNoRowOfALostSchema` |
 | A schema change during a global recovery reuses a lost identifier, and shows the lost column's data | [Fixed](unfinished-global-recovery-misreads.md) | The same test. The skip of 2^20 OIDs is still an estimate |
 | A refused plan describes an intact voter as lacking moved rows | [Fixed](plan-ignores-unapplied-move.md). Only the first plan was wrong | `TestS20OlderBackupDoesNotReplaceTheMovedRowsOfARestartedVoter` |
-| After partial transactions a sequence is behind the kept rows | [Fixed](sequence-behind-kept-rows.md) for an owned sequence. Open for draws before the check, other sequences, and values beyond half of the remaining range | `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`, `TestS21RecoveryReportsASequenceThatIsBehindItsKeptRows` |
+| After partial transactions a sequence is behind the kept rows | [Fixed](sequence-behind-kept-rows.md) for the sequence of a column. Open for draws before the check, other sequences, and values beyond half of the remaining range | `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`, `TestS21RecoveryAdvancesTheSequencesOfDefaultsAndOfParentTables` |
 | Between a loss and the end of its recovery, a serial insert repeats a key | Confirmed, as a result of partial transactions. Not examined for a recovery of only the global group | The key had been deleted when it was drawn, and an older backup brought its row back. The recovery listed the duplicate |
 | During a global recovery, a bounded-stale query of a sequence returns the position from before the skip | No bug: it is the state at that snapshot, and [documented](../../docs/regions.md). A `nextval` that spans the recovery is not examined | `TestS21SequencesAreUnavailableUntilTheyHaveSkippedLostValues` |
 | A gateway that pauses just before its reply acknowledges a commit that a recovery has discarded | Not examined. [It equals a slow network to the client](paused-gateway-acknowledges-aborted-commits.md) | |
@@ -68,7 +68,8 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | A listener is not disconnected for the lost notifications of a node that it never reached | No bug: it is, once that node returns. From reading, also once it leaves, but not before | `TestListenerLearnsOfLostNotifications` |
 | A drifting clock serves stale reads until it is detected, or for good without a majority | Confirmed earlier, and open | The expected failure `TestDriftOfARegionStillGivesAStaleRead`. [A start](joint-start-confirms-wrong-clocks.md) had a worse form, which is fixed |
 | A clock that is wrong through an asymmetric path to its time source gets only a warning | Not examined. [Refusing stopped healthy clusters](../design/clock-error-bound.md#checked-by-a-second-model) | |
-| A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | Not examined. The clocks then exceed the bound | `TestS2BoundsIgnoreWrongClocks` has only the measured case |
+| A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | No bug on symmetric paths: a measured peer reports its neighbours' clocks. An asymmetric path hides such a breach of the bound, as it hides drift | `TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock` |
+| The clock quorum counts peers that do not serve | [Fixed](restarted-quorum-outvotes-serving-clock.md): it gave stale reads | `TestS2RestartedQuorumYieldsToTheOnlyServingClock` |
 | Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Not examined. `sendReply` still closes it beyond 64 MiB | |
 | Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | Not examined | |
 | The foreign key check of a `DELETE` stops the inserts of the scanned table for seconds | Not examined. It is the [documented cost of a scan](../../docs/contention.md#scans) | |

@@ -118,6 +118,8 @@ var recoveryMutations = []mutation{
 		"!lacksNewLog && !hasLostEntries", "lacksNewLog && hasLostEntries"},
 	{"recovery", "TestS21LaterFenceRevivesNoLostEntryOfAnExcludedNode", "recovery/global.go",
 		"!lacksNewLog && !hasLostEntries", "!lacksNewLog || !hasLostEntries"},
+	{"recovery", "TestS21ExcludedNodeWithALaterFenceLosesNoCommit", "recovery/global.go",
+		"view, s.Host.GetExports().LostGroups", "view, nil"},
 	{"recovery", "TestS21StepOfAnEarlierAttemptStartsNoLog", "replication/fence.go",
 		"m.topology.GetGlobalFence().Time != fenceTime", "false"},
 	{"recovery", "TestS21RestartedReplicaWithFurtherRowsIsTheSource", "recovery/source.go",
