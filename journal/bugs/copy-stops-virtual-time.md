@@ -12,3 +12,7 @@ so the messages of the commit were never delivered. Five tests each had their ow
 **Fix.** All tests use `servertest.CopyIn`, which sends and receives in one goroutine.
 
 **Tests.** `TestNoTestCallsCopyFromOfPgx` rejects each such call outside the commands. `TestCopyInLetsVirtualTimeAdvance` forces the order that hung.
+
+**Diagnosis.** The report had only the last lines of a dump, and no test name. A watchdog now names a test whose virtual time has stopped
+for 5 minutes (`TestWatchdogFiresWhileVirtualTimeIsStopped`), and a failed `.ci/run` ends with a summary. A limit on a test's whole
+duration was rejected: a seed of `TestPermanentLoss` took 207 s on a busy machine.

@@ -102,6 +102,7 @@ func Start(t testing.TB, options Options) *Cluster {
 func StartUninitialized(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	testutil.SkipIfShort(t, "the test starts a cluster")
+	startWatchdog(t)
 	if options.Regions == nil {
 		options.Regions = []string{"us-east", "us-west", "eu-west"}
 	}
