@@ -201,6 +201,10 @@ func checkGapInAllWitnesses(t *testing.T, nodesPerRegion int) {
 	standby := group.Standbys[0]
 	cluster.Kill(west...)
 	servertest.Execute(t, connection, "INSERT INTO east VALUES ('b', 'late')")
+	// A compaction becomes durable only with the removal of log files, so this fills many of them.
+	for id := range 50 {
+		servertest.Execute(t, connection, "INSERT INTO east VALUES ($1, repeat('x', 65536))", fmt.Sprint(id))
+	}
 	trimLogs(t, cluster, east)
 	cluster.Restart(west...)
 	cluster.WaitUntilReady(west...)
@@ -243,7 +247,7 @@ func trimLogs(t *testing.T, cluster *servertest.Cluster, nodes []clusterid.NodeI
 	for _, id := range nodes {
 		testutil.RequireNoError(t, cluster.GetServer(id).Placement().Host.Engine.Flush())
 	}
-	time.Sleep(2 * time.Second)
+	time.Sleep(22 * time.Second) // A Raft log keeps flushed entries for up to 20 s.
 	cluster.Restart(nodes...)
 	cluster.WaitUntilReady(nodes...)
 }
