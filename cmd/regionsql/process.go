@@ -23,17 +23,17 @@ func readProcessorTimes() placement.ProcessorTimes {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	times := placement.ProcessorTimes{Process: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
-		times.MachineIdle = readIdleTime(proc)
+		times.MachineIdle, times.AllowedCount = readIdleTime(proc)
 	}
 	return times
 }
 
 // readIdleTime covers only the processors on which the process may run. Nodes that share saturated processors
 // are then equally busy, and do not move leaderships among them. On failure it returns 0, which means unknown.
-func readIdleTime(proc procfs.FS) (idleTime time.Duration) {
+func readIdleTime(proc procfs.FS) (idleTime time.Duration, allowedCount int) {
 	self, err := proc.Self()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	status, _ := self.NewStatus()
 	stat, _ := proc.Stat()
@@ -41,5 +41,5 @@ func readIdleTime(proc procfs.FS) (idleTime time.Duration) {
 		processor := stat.CPU[int64(index)]
 		idleTime += time.Duration((processor.Idle + processor.Iowait) * float64(time.Second))
 	}
-	return idleTime
+	return idleTime, len(status.CpusAllowedList)
 }

@@ -123,8 +123,9 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 	}
 	config.Clock, config.Version = hlc.NewClock(o.maxClockOffset), getVersion()
 	config.RootPassword = os.Getenv(rootPasswordVariable)
-	config.Placement.MeasureBusyTime = placement.NewBusyMeter(processorCount, readProcessorTimes)
-	config.MeasureBusyTime = placement.NewBusyMeter(processorCount, readProcessorTimes)
+	meter := placement.NewBusyMeter(processorCount, readProcessorTimes)
+	config.Placement.MeasureBusyTime, config.Placement.MeasureContendedTime = meter.MeasureBusyTime, meter.MeasureContendedTime
+	config.MeasureBusyTime = placement.NewBusyMeter(processorCount, readProcessorTimes).MeasureBusyTime
 	if !o.disablesEventLoop {
 		config.Scheduler, err = eventloop.NewScheduler(processorCount)
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {

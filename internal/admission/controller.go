@@ -1,9 +1,10 @@
-// Package admission makes new transactions wait while requests queue for a CPU, so that running
+// Package admission makes new transactions wait while requests queue for a CPU that they need, so that running
 // transactions, replication and heartbeats go first, and refuses those that wait too long.
 //
 // It measures that queue directly, with a probe that takes one pass through the ready work, so waits
 // for the WAN, a disk or a lock never count as load. During an overload a quota of transactions
 // starts per pass. That needs no tuning to the workload, and admits at once when the CPUs are idle.
+// A gateway has one Controller for its own processors, and one for each overloaded peer (gateway.go).
 // journal/design/admission-control.md has the alternatives.
 package admission
 
@@ -31,22 +32,28 @@ const (
 	// of which costs half as much as a short query. A waiter that is not yet refused costs nothing.
 	refusalsPerAdmission = 1
 
-	// A waiter is refused after burstTimeout, which lets the backlog of a stall drain. Once waiters have
-	// been left over for sustainedBacklogTime, the excess will not be served, and sustainedTimeout applies.
-	burstTimeout         = 400 * time.Millisecond
-	sustainedTimeout     = 50 * time.Millisecond
-	sustainedBacklogTime = overloadWindow + burstTimeout
+	// Waiters are admitted in order and refused after burstTimeout, which lets the backlog of a stall drain. A sustained
+	// backlog will not be served, so sustainedTimeout applies to it, and its newest waiters go first.
+	burstTimeout     = 400 * time.Millisecond
+	sustainedTimeout = 50 * time.Millisecond
 )
 
 var errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
 	Message: "the node is overloaded and refused to start the transaction", Hint: "Retry after a backoff."}
 
-// Controller admits the transactions of one node. It is safe for concurrent use.
-type Controller struct {
-	// MeasureBusyTime returns the cumulative time without a spare processor. If it is nil, the quota never grows.
-	// It must be set before Run.
+// Resource describes the processors of one node.
+type Resource struct {
+	// MeasureQueueDelay returns the time that a request now waits for them, and takes that long. It returns 0 if
+	// there are too few requests for a queue, or if the node does not answer.
+	MeasureQueueDelay func() time.Duration
+	// MeasureBusyTime, unless nil, returns the cumulative time without a spare processor.
 	MeasureBusyTime func() time.Duration
+	// ToleratedDelay is the queue delay up to which the quota grows, unless MeasureBusyTime shows saturation.
+	ToleratedDelay time.Duration
+}
 
+// Controller admits the transactions that need one Resource. It is safe for concurrent use.
+type Controller struct {
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
 	waiterAdded  chan struct{}
@@ -60,38 +67,38 @@ type Controller struct {
 // NewController returns a controller that admits everything until Run detects an overload.
 func NewController() *Controller { return &Controller{waiterAdded: make(chan struct{}, 1)} }
 
-// Run probes once per window, and once per quota during an overload, until ctx ends. probe returns the
-// time that a request now waits for a CPU, and takes that long.
-func (c *Controller) Run(ctx context.Context, probe func() time.Duration) {
-	hasQueue := func() bool { return probe() > targetQueueDelay && ctx.Err() == nil }
+// Run probes once per window, and once per quota during an overload, until ctx ends.
+func (c *Controller) Run(ctx context.Context, resource Resource) {
 	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
-		for start, slowCount := time.Now(), 1; hasQueue(); slowCount++ {
-			if slowCount >= minSlowProbeCount && time.Since(start) >= overloadWindow {
-				c.runOverload(ctx, hasQueue)
-				break
-			}
+		if resource.detectOverload(ctx) {
+			c.runOverload(ctx, &resource)
 		}
 	}
 }
 
-// runOverload returns once there is neither a queue nor a recent backlog.
-func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
-	c.isOverloaded.Store(true)
-	sizer := newQuotaSizer(c.MeasureBusyTime)
-	// backlogTime rises during the passes that leave waiters over, and falls only while there is no queue for a CPU.
-	// Near saturation half of the passes leave no waiter over, but the node has no capacity to drain a burst.
-	for backlogTime := overloadWindow; ; {
-		start, timeout := time.Now(), burstTimeout
-		if backlogTime >= sustainedBacklogTime {
-			timeout = sustainedTimeout
+// detectOverload probes until one probe finds no queue, or all have found one for long enough.
+func (r *Resource) detectOverload(ctx context.Context) bool {
+	for start, slowCount := time.Now(), 1; r.MeasureQueueDelay() > targetQueueDelay && ctx.Err() == nil; slowCount++ {
+		if slowCount >= minSlowProbeCount && time.Since(start) >= overloadWindow {
+			return true
 		}
-		hasBacklog, isBusy := c.startPass(sizer.getQuota(), timeout), hasQueue()
-		sizer.recordPass(time.Since(start), hasBacklog)
-		if hasBacklog {
-			backlogTime = min(backlogTime+time.Since(start), 2*sustainedBacklogTime)
+	}
+	return false
+}
+
+// runOverload returns once there is neither a queue nor a recent backlog.
+func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
+	c.isOverloaded.Store(true)
+	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
+	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
+		waiterCount := c.startPass(sizer.getQuota(), backlog.isSustained, queueDelay > 0)
+		backlog.recordPass(waiterCount)
+		queueDelay = resource.MeasureQueueDelay()
+		sizer.recordPass(queueDelay, waiterCount > 0)
+		if waiterCount > 0 {
 			continue
 		}
-		if (backlogTime == 0 && !isBusy || ctx.Err() != nil) && c.tryEndOverload() {
+		if (queueDelay <= targetQueueDelay && backlog.isCalm() || ctx.Err() != nil) && c.tryEndOverload() {
 			return
 		}
 		select {
@@ -99,29 +106,30 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 		case <-ctx.Done():
 		case <-time.After(overloadWindow):
 		}
-		if !isBusy {
-			backlogTime = max(backlogTime-time.Since(start), 0)
-		}
 	}
 }
 
-// startPass renews the quota, admits waiters with it, and refuses some that have waited for timeout.
-func (c *Controller) startPass(quota int, timeout time.Duration) (hasBacklog bool) {
+// startPass renews the quota, and admits waiters with it. With mayRefuse, it refuses some that have waited too long.
+func (c *Controller) startPass(quota int, isSustained, mayRefuse bool) (leftOverCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	for c.quota = quota; c.quota > 0 && c.queue.count > 0; c.quota-- {
-		c.queue.popNext(now.Add(-timeout / 2)).decide(nil)
+	backlogCutoff, expiryCutoff := time.Time{}, now.Add(-burstTimeout)
+	if isSustained {
+		backlogCutoff, expiryCutoff = now.Add(-sustainedTimeout/2), now.Add(-sustainedTimeout)
 	}
-	hasBacklog = c.queue.count > 0
-	for range quota * refusalsPerAdmission {
-		expired := c.queue.popExpired(now.Add(-timeout))
+	for c.quota = quota; c.quota > 0 && c.queue.count > 0; c.quota-- {
+		c.queue.popNext(backlogCutoff).decide(nil)
+	}
+	leftOverCount = c.queue.count
+	for count := 0; mayRefuse && count < quota*refusalsPerAdmission; count++ {
+		expired := c.queue.popExpired(expiryCutoff)
 		if expired == nil {
 			break
 		}
 		expired.decide(errOverloaded)
 	}
-	return hasBacklog
+	return leftOverCount
 }
 
 func (c *Controller) tryEndOverload() bool {
@@ -131,23 +139,24 @@ func (c *Controller) tryEndOverload() bool {
 	return c.queue.count == 0
 }
 
-// Wait returns nil once a transaction of class may start, or 53000, or the cause of the end of ctx.
-func (c *Controller) Wait(ctx context.Context, class Class) error {
+// Wait returns nil once the transaction of ticket may start, or 53000, or the cause of the end of ctx.
+func (c *Controller) Wait(ctx context.Context, ticket *Ticket) error {
 	if !c.isOverloaded.Load() {
 		return nil
 	}
-	w := c.addWaiter(class)
+	w := c.addWaiter(ticket)
 	if w == nil {
 		return nil
 	}
 	if !w.decided.WaitOrCancel(ctx, nil, eventloop.NoTimeout) {
 		return context.Cause(ctx)
 	}
+	ticket.totalWait = time.Since(w.arrival)
 	return w.refusal
 }
 
 // addWaiter returns nil if the transaction may start at once.
-func (c *Controller) addWaiter(class Class) *waiter {
+func (c *Controller) addWaiter(ticket *Ticket) *waiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isOverloaded.Load() {
@@ -160,7 +169,7 @@ func (c *Controller) addWaiter(class Class) *waiter {
 	case c.waiterAdded <- struct{}{}:
 	default:
 	}
-	return c.queue.push(class, time.Now())
+	return c.queue.push(ticket.Class, time.Now().Add(-ticket.totalWait))
 }
 
 // CountWaiters returns the number of transactions that wait for admission.

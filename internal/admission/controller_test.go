@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,27 +21,30 @@ type node struct {
 	// spareTime, in nanoseconds, is the total of the busy passes during which hasSpareCPU was set.
 	hasSpareCPU atomic.Bool
 	spareTime   atomic.Int64
+	// stall, in nanoseconds, lengthens the next pass.
+	stall atomic.Int64
 }
 
 func startOverloadedNode(t *testing.T) *node {
 	n := &node{Controller: NewController()}
 	n.isBusy.Store(true)
 	start := time.Now()
-	n.MeasureBusyTime = func() time.Duration { return time.Since(start) - time.Duration(n.spareTime.Load()) }
+	measureBusyTime := func() time.Duration { return time.Since(start) - time.Duration(n.spareTime.Load()) }
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	t.Cleanup(func() { cancel(); running.Wait() })
 	running.Go(func() {
-		n.Run(ctx, func() time.Duration {
+		n.Run(ctx, Resource{MeasureBusyTime: measureBusyTime, ToleratedDelay: toleratedLocalDelay, MeasureQueueDelay: func() time.Duration {
 			if !n.isBusy.Load() {
 				return MeasureQueueDelay(nil)
 			}
-			time.Sleep(passDuration)
+			delay := passDuration + time.Duration(n.stall.Swap(0))
+			time.Sleep(delay)
 			if n.hasSpareCPU.Load() {
 				n.spareTime.Add(int64(passDuration))
 			}
-			return passDuration
-		})
+			return delay
+		}})
 	})
 	time.Sleep(time.Second + passDuration/2)
 	return n
@@ -63,7 +67,7 @@ func (n *node) offerLoad(passCount int, loads [classCount]float64) (waitForOutco
 			for range int(load * float64(getBaseQuota())) {
 				clients.Go(func() {
 					start := time.Now()
-					err := n.Wait(context.Background(), Class(class))
+					err := n.Wait(context.Background(), &Ticket{Class: Class(class)})
 					mutex.Lock()
 					defer mutex.Unlock()
 					if outcomes[class].maxWait = max(outcomes[class].maxWait, time.Since(start)); err == nil {
@@ -103,6 +107,18 @@ func TestBurstIsNotRefused(t *testing.T) {
 	})
 }
 
+func TestStallNearSaturationIsNotRefused(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		for range 3 {
+			const stall = 300 * time.Millisecond
+			n.stall.Store(int64(stall))
+			if reads := n.offerLoad(200, [classCount]float64{Read: 0.8})()[Read]; reads.refusedCount > 0 || reads.maxWait < stall/2 {
+				t.Errorf("a stall of %v at 80%% of the capacity: %+v", stall, reads)
+			}
+		}
+	})
+}
+
 func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
 		const passCount = 120
@@ -120,7 +136,7 @@ func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 			t.Errorf("a transaction waited for %v", wait)
 		}
 		n.isBusy.Store(false)
-		if time.Sleep(3 * sustainedBacklogTime); n.isOverloaded.Load() {
+		if time.Sleep(1500 * time.Millisecond); n.isOverloaded.Load() {
 			t.Error("the overload did not end")
 		}
 	})
@@ -142,27 +158,30 @@ func TestNodeWithSpareProcessorsAdmitsMoreThanTheBaseQuota(t *testing.T) {
 	})
 }
 
-func TestQuotaIsBoundedAndShrinksAfterLongPasses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		sizer := newQuotaSizer(func() time.Duration { return 0 })
-		for _, phase := range []struct {
-			pass          time.Duration
-			hasBacklog    bool
-			expectedScale int
-		}{{passDuration, false, 1}, {passDuration, true, maxScale}, {maxGrowingPass + 1, true, 1}} {
-			for range 100 {
-				time.Sleep(phase.pass)
-				sizer.recordPass(phase.pass, phase.hasBacklog)
-			}
-			if quota := sizer.getQuota(); quota != phase.expectedScale*getBaseQuota() {
-				t.Errorf("quota %d after the passes of %+v, with a base of %d", quota, phase, getBaseQuota())
-			}
+func TestQuotaIsBoundedAndShrinksOnlyAfterConsecutiveLatePasses(t *testing.T) {
+	const latePass = toleratedPeerDelay + 1
+	sizer := newQuotaSizer(&Resource{ToleratedDelay: toleratedPeerDelay})
+	for _, phase := range []struct {
+		passes        []time.Duration
+		hasBacklog    bool
+		expectedScale int
+	}{
+		{[]time.Duration{passDuration}, false, 1},
+		{[]time.Duration{passDuration, latePass, time.Second, latePass}, true, maxScale},
+		{[]time.Duration{latePass}, true, 1},
+	} {
+		for _, pass := range slices.Repeat(phase.passes, 100) {
+			sizer.recordPass(pass, phase.hasBacklog)
 		}
-	})
+		if quota := sizer.getQuota(); quota != phase.expectedScale*getBaseQuota() {
+			t.Errorf("quota %d after the passes of %+v, with a base of %d", quota, phase, getBaseQuota())
+		}
+	}
 }
 
 func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		n.offerLoad(250, [classCount]float64{Read: 1.5})()
 		for range 20 {
 			n.offerLoad(1, [classCount]float64{Read: 6})()
 			time.Sleep(2 * overloadWindow)
@@ -174,7 +193,7 @@ func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
 		}
 
 		n.isBusy.Store(false)
-		time.Sleep(3 * sustainedBacklogTime)
+		time.Sleep(1500 * time.Millisecond)
 		n.isBusy.Store(true)
 		time.Sleep(time.Second)
 		reads = n.offerLoad(1, burst)()[Read]
@@ -190,7 +209,7 @@ func TestWaitEndsWithItsContext(t *testing.T) {
 		controller.isOverloaded.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if err := controller.Wait(ctx, Read); !errors.Is(err, context.DeadlineExceeded) {
+		if err := controller.Wait(ctx, &Ticket{Class: Read}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("Wait returned %v, expected %v", err, context.DeadlineExceeded)
 		}
 	})
@@ -201,7 +220,7 @@ func TestRefusalsPerPassAreBounded(t *testing.T) {
 	for range 10 * getBaseQuota() {
 		controller.queue.push(Read, time.Now().Add(-time.Minute))
 	}
-	controller.startPass(getBaseQuota(), sustainedTimeout)
+	controller.startPass(getBaseQuota(), true, true)
 	if count, expected := controller.CountWaiters(), (9-refusalsPerAdmission)*getBaseQuota(); count != expected {
 		t.Errorf("%d waiters remain, expected %d", count, expected)
 	}
@@ -212,13 +231,13 @@ func TestPauseIsNotAnOverload(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		controller, delay := NewController(), time.Duration(0)
-		controller.Run(ctx, func() time.Duration {
+		controller.Run(ctx, Resource{MeasureQueueDelay: func() time.Duration {
 			if controller.isOverloaded.Load() {
 				t.Error("one slow probe began an overload")
 			}
 			delay = time.Second - delay
 			time.Sleep(delay)
 			return delay
-		})
+		}})
 	})
 }

@@ -52,8 +52,7 @@ func (p *planner) classifyLoads(loads regionLoad) {
 	meanPressure := loads.computeMean((*nodeLoad).getPressure)
 	p.ledRatePerPressure = meanLedRate / (ledPressureShare * meanPressure)
 	for _, load := range loads {
-		pressure := load.getPressure()
-		if pressure > busyUtilization && (load.ledRatio > maxLedRatio || pressure > meanPressure+minPressureGap) {
+		if load.isBusy() && (load.ledRatio > maxLedRatio || load.getPressure() > meanPressure+minPressureGap) {
 			p.overloadCounts[load.node]++
 		} else {
 			delete(p.overloadCounts, load.node)
@@ -79,8 +78,8 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 		busy := loads[len(loads)-1]
 		loads = loads[:len(loads)-1]
 		for _, spare := range p.rankSpareNodes(busy, loads) {
-			if !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap &&
-				p.shedLoad(busy, spare) {
+			if busy.isBusy() && !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap &&
+				!spare.isStarvedAgainst(busy) && p.shedLoad(busy, spare) {
 				loads, isChanged = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return load == spare }), true
 				delete(p.overloadCounts, busy.node)
 				break
@@ -138,11 +137,12 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 		return cmp.Compare(busy.groupRates[a.ID], busy.groupRates[b.ID])
 	})
 	isWhole := getError(closest) <= excess*3/4 || busy.groupRates[busiest.ID] <= excess
-	mayCopy := !p.isSpreading && gap > minCopyGap && p.overloadCounts[busy.node] >= copyPeriodCount
+	mayCopy := !p.isSpreading && gap > minCopyGap && p.overloadCounts[busy.node] >= copyPeriodCount &&
+		!busy.isStarvedAgainst(spare)
 	switch {
 	case isWhole && (slices.Contains(closest.Voters, spare.node) ||
 		mayCopy && p.hasDiskSpace(spare.node, p.getGroupBytes(closest))):
-		p.moveLeader(closest, spare.node)
+		p.moveLeader(closest, spare.node, "busy")
 	case !isWhole && mayCopy:
 		percent := int(100 * excess / busy.groupRates[busiest.ID])
 		p.divisions = append(p.divisions, division{
@@ -155,8 +155,8 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 }
 
 // moveLeader makes node the preferred leader. If it is no voter, it replaces the one in its zone,
-// or else the old leader.
-func (p *planner) moveLeader(group *topology.Group, node clusterid.NodeID) {
+// or else the old leader, whose condition is for the log.
+func (p *planner) moveLeader(group *topology.Group, node clusterid.NodeID, condition string) {
 	index := slices.Index(group.Voters, node)
 	if index < 0 {
 		index = max(0, slices.IndexFunc(group.Voters, func(voter clusterid.NodeID) bool {
@@ -166,7 +166,7 @@ func (p *planner) moveLeader(group *topology.Group, node clusterid.NodeID) {
 	edited := group.Edit()
 	edited.Voters = slices.Insert(slices.Delete(edited.Voters, index, index+1), 0, node)
 	p.addChange(edited)
-	p.addReason("move the leader of group %d from the busy node %d to node %d", group.ID, group.Voters[0], node)
+	p.addReason("move the leader of group %d from the %s node %d to node %d", group.ID, condition, group.Voters[0], node)
 }
 
 func (p *planner) shedReplica(busy, spare *nodeLoad) bool {

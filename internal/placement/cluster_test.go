@@ -164,6 +164,33 @@ func TestLoadSpreadsOnlyFromBusyLeader(t *testing.T) {
 	})
 }
 
+func TestStarvedLeaderHandsOverWithinFiveSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var starvedNode, starvedSince atomic.Int64
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, Configure: func(id clusterid.NodeID, config *server.Config) {
+			measureStarvedTime := func() time.Duration {
+				if starvedNode.Load() != int64(id) {
+					return 0
+				}
+				return time.Since(time.Unix(0, starvedSince.Load()))
+			}
+			config.Placement.MeasureBusyTime = measureStarvedTime
+			config.Placement.MeasureContendedTime = func() time.Duration { return measureStarvedTime() / 2 }
+		}})
+		ledger, connection := cluster.StartLedger(), cluster.Connect(1)
+		leader := servertest.QueryValue[int64](t, connection, "SELECT max(node_id) FROM regionsql.replicas WHERE role = 'leader' AND group_id > 1")
+		starvedSince.Store(time.Now().UnixNano())
+		starvedNode.Store(leader)
+		const leadsNothing = "SELECT count(*) > 1 AND bool_and(node_id <> $1) FROM regionsql.replicas WHERE role = 'leader'"
+		servertest.WaitUntilTrue(t, connection, 5*time.Second, leadsNothing, leader)
+		time.Sleep(15 * time.Second)
+		servertest.WaitUntilTrue(t, connection, 0, leadsNothing, leader)
+		if stats := ledger.StopAndCheck(1); stats.FailureCount > 0 {
+			t.Errorf("transactions failed during the transfer: %+v", stats)
+		}
+	})
+}
+
 func measureIdleTraffic(cluster *servertest.Cluster) uint64 {
 	countSentBytes := func() (total uint64) {
 		for _, id := range cluster.ListNodes() {

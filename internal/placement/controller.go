@@ -2,7 +2,7 @@
 //
 // Every node runs a Controller. In each region one of them coordinates (coordinator.go): it polls
 // the region's nodes and plans repairs (repair.go), the distribution of rows over all nodes
-// (spread.go), and balancing by load (balance.go) and by size (disk.go). A plan is a
+// (spread.go), and balancing by load (balance.go, starved.go) and by size (disk.go). A plan is a
 // compare-and-swap on topology records, so two coordinators at once do no harm. Package replication
 // then brings each group's Raft membership in line with its record, and the leader of a move's
 // source group performs the move (moves.go). Leaders also split and merge their ranges (resize.go), and
@@ -49,8 +49,10 @@ type Policy struct {
 	MaxRangeBytes, MaxGroupBytes uint64
 	// MinSpreadBytes is the least size of a group that is created only to use more nodes.
 	MinSpreadBytes uint64
-	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
+	// MeasureBusyTime returns the cumulative time per processor that was not spare. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration
+	// MeasureContendedTime returns the part of that which other processes or a hypervisor took. Nil reports none.
+	MeasureContendedTime func() time.Duration
 	// MeasureDisk describes the file system of the node's data. Nil, or a totalBytes of 0, means unknown.
 	MeasureDisk func() (freeBytes, totalBytes uint64)
 }

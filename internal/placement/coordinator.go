@@ -26,8 +26,10 @@ type coordinator struct {
 	// liveness is reset while this node is cut off.
 	liveness livenessTracker
 	// baseline holds the reports at the start of the current period of measurement.
-	baseline       Reports
-	baselineTime   time.Time
+	baseline     Reports
+	baselineTime time.Time
+	// recentReports holds those of the last polls since a change, the oldest first.
+	recentReports  []Reports
 	idleDuration   time.Duration
 	overloadCounts map[clusterid.NodeID]int
 	spreadPlans    map[kvkey.Partition]spreadPlan
@@ -67,6 +69,12 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	p.planRepairs(dead)
 	p.planEnforcedLosses()
+	if c.recentReports = append(c.recentReports, reports); len(c.recentReports) > starvationPollCount {
+		if !c.DisableBalancing {
+			p.planStarvedTransfers(computeLoads(c.recentReports[0], reports))
+		}
+		c.recentReports = c.recentReports[1:]
+	}
 	if len(p.changes) == 0 && !c.DisableBalancing && time.Since(c.baselineTime) >= c.BalanceInterval {
 		loads := computeLoads(c.baseline, reports)
 		c.baseline, c.baselineTime = reports, time.Now()
@@ -144,7 +152,7 @@ func (c *coordinator) executePlan(ctx context.Context, p *planner, retired []clu
 		return nil
 	}
 	// Load that was measured across a change describes neither the old nor the new placement.
-	c.baseline, c.baselineTime = nil, time.Now().Add(-c.BalanceInterval/2)
+	c.baseline, c.baselineTime, c.recentReports = nil, time.Now().Add(-c.BalanceInterval/2), nil
 	c.divideLargeMoves(ctx, p)
 	records := p.listRecords()
 	if err := c.fillInitialMembers(ctx, records); err != nil {

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// busyUtilization is the share of its processors above which a node sheds load.
+	// busyUtilization is the share of its capacity above which a node sheds load.
 	busyUtilization = 0.65
+	// minCapacity is the resolution of the measured share of processors.
+	minCapacity = 0.01
 	// idleUtilization leaves room for the load of two nodes on one.
 	idleUtilization = 0.25
 	// maxLedRequestRate, per second, makes a node with many processors busy too: a node's groups
@@ -26,9 +28,10 @@ const (
 
 // nodeLoad is a node's load over one period of measurement. Rates are requests per second.
 type nodeLoad struct {
-	node        clusterid.NodeID
-	utilization float64
-	groupRates  map[clusterid.GroupID]float64
+	node clusterid.NodeID
+	// utilization is the share of the node's processors that is not spare. It includes contention, which others take.
+	utilization, contention float64
+	groupRates              map[clusterid.GroupID]float64
 	// ledRate, ledGroupCount and isBulkLoading cover the regional groups that the node leads.
 	ledRate       float64
 	ledGroupCount int
@@ -51,6 +54,7 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 		seconds := (after.Uptime - before.Uptime).Seconds()
 		load := &nodeLoad{
 			node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds,
+			contention: (after.ContendedTime - before.ContendedTime).Seconds() / seconds,
 			groupRates: map[clusterid.GroupID]float64{},
 		}
 		for _, replica := range after.Replicas {
@@ -76,9 +80,20 @@ func isBulkLoad(unflushedBytes int, requestRate float64) bool {
 	return float64(unflushedBytes) > bulkLoadBytesPerRequest*max(requestRate, minRequestRate)
 }
 
-// getPressure returns the utilization of the node's scarcest resource.
-func (l *nodeLoad) getPressure() float64 {
-	utilization := l.utilization
+// getCapacity returns the share of the node's processors that it uses or could use.
+func (l *nodeLoad) getCapacity() float64 { return max(1-l.contention, minCapacity) }
+
+// getPressure returns the utilization of the node's scarcest resource. It ranks nodes by their spare capacity.
+func (l *nodeLoad) getPressure() float64 { return l.adjustUtilization(l.utilization) }
+
+// getDemand is getPressure for the node's own work and capacity. It is low for a node with little to do on a busy machine.
+func (l *nodeLoad) getDemand() float64 {
+	return l.adjustUtilization((l.utilization - l.contention) / l.getCapacity())
+}
+
+func (l *nodeLoad) isBusy() bool { return l.getDemand() > busyUtilization }
+
+func (l *nodeLoad) adjustUtilization(utilization float64) float64 {
 	if l.isConcentrated {
 		utilization *= busyUtilization / concentratedUtilization
 	}
@@ -93,7 +108,7 @@ func (l regionLoad) computeMean(getValue func(*nodeLoad) float64) (mean float64)
 }
 
 func (l regionLoad) isIdle() bool {
-	return !slices.ContainsFunc(l, func(load *nodeLoad) bool { return load.getPressure() > idleUtilization })
+	return !slices.ContainsFunc(l, func(load *nodeLoad) bool { return load.getDemand() > idleUtilization })
 }
 
 func (l regionLoad) isBulkLoading() bool {

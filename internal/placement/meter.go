@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -11,29 +12,54 @@ const minMeterInterval = 200 * time.Millisecond
 // ProcessorTimes holds cumulative times, summed over processors.
 type ProcessorTimes struct {
 	Process time.Duration
-	// MachineIdle is 0 if it is unknown.
-	MachineIdle time.Duration
+	// MachineIdle covers the AllowedCount processors on which the process may run. Both are 0 if they are unknown.
+	MachineIdle  time.Duration
+	AllowedCount int
 }
 
-// NewBusyMeter returns a Policy.MeasureBusyTime for a process that may use processorCount processors.
-// Capacity is spare only while the machine has idle processors: the kernel's networking, a proxy
-// or the hypervisor can saturate a machine on which the process gets less than half of the time.
-func NewBusyMeter(processorCount int, readTimes func() ProcessorTimes) func() time.Duration {
-	var mutex sync.Mutex
-	var busyTime time.Duration
-	previous, previousTime, count := readTimes(), time.Now(), time.Duration(processorCount)
-	return func() time.Duration {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if elapsed := time.Since(previousTime); elapsed >= minMeterInterval {
-			current := readTimes()
-			spareTime := elapsed - (current.Process-previous.Process)/count
-			if current.MachineIdle != 0 {
-				spareTime = min(spareTime, (current.MachineIdle-previous.MachineIdle)/count)
-			}
-			busyTime += elapsed - spareTime
-			previous, previousTime = current, previousTime.Add(elapsed)
+// BusyMeter measures the use of a process's processors. Capacity is spare only while the machine has idle processors:
+// the kernel's networking, a proxy or the hypervisor can saturate a machine on which the process gets less than half of the time.
+type BusyMeter struct {
+	processorCount int
+	readTimes      func() ProcessorTimes
+
+	mutex                   sync.Mutex
+	previous                ProcessorTimes
+	measuredAt              time.Time
+	busyTime, contendedTime time.Duration
+}
+
+// NewBusyMeter returns the meter of a process that may use processorCount processors.
+func NewBusyMeter(processorCount int, readTimes func() ProcessorTimes) *BusyMeter {
+	return &BusyMeter{processorCount: processorCount, readTimes: readTimes, previous: readTimes(), measuredAt: time.Now()}
+}
+
+// MeasureBusyTime is a Policy.MeasureBusyTime.
+func (m *BusyMeter) MeasureBusyTime() time.Duration {
+	busyTime, _ := m.measureTimes()
+	return busyTime
+}
+
+// MeasureContendedTime is a Policy.MeasureContendedTime.
+func (m *BusyMeter) MeasureContendedTime() time.Duration {
+	_, contendedTime := m.measureTimes()
+	return contendedTime
+}
+
+func (m *BusyMeter) measureTimes() (busyTime, contendedTime time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if elapsed := time.Since(m.measuredAt); elapsed >= minMeterInterval {
+		current := m.readTimes()
+		count := time.Duration(min(m.processorCount, cmp.Or(current.AllowedCount, m.processorCount)))
+		unusedTime := elapsed - (current.Process-m.previous.Process)/count
+		spareTime := unusedTime
+		if current.MachineIdle != 0 && current.AllowedCount == m.previous.AllowedCount {
+			spareTime = min(spareTime, (current.MachineIdle-m.previous.MachineIdle)/count)
 		}
-		return busyTime
+		m.busyTime += elapsed - spareTime
+		m.contendedTime += unusedTime - spareTime
+		m.previous, m.measuredAt = current, m.measuredAt.Add(elapsed)
 	}
+	return m.busyTime, m.contendedTime
 }

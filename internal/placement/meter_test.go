@@ -7,19 +7,24 @@ import (
 )
 
 func TestBusyMeterCountsCapacityThatOthersUse(t *testing.T) {
-	for name, test := range map[string]struct{ initialIdle, finalIdle, expected time.Duration }{
-		"saturated by another process": {time.Hour, time.Hour, time.Second},
-		"one processor is idle":        {time.Hour, time.Hour + time.Second, 750 * time.Millisecond},
-		"large idle machine":           {time.Hour, time.Hour + time.Minute, 250 * time.Millisecond},
-		"unknown idle time":            {0, 0, 250 * time.Millisecond},
+	for name, test := range map[string]struct {
+		allowedCount                                            int
+		initialIdle, finalIdle, expectedBusy, expectedContended time.Duration
+	}{
+		"saturated by another process": {4, time.Hour, time.Hour, time.Second, 750 * time.Millisecond},
+		"one processor is idle":        {4, time.Hour, time.Hour + time.Second, 750 * time.Millisecond, 500 * time.Millisecond},
+		"large idle machine":           {64, time.Hour, time.Hour + time.Minute, 250 * time.Millisecond, 0},
+		"pinned to two processors":     {2, time.Hour, time.Hour + time.Second, 500 * time.Millisecond, 0},
+		"unknown idle time":            {0, 0, 0, 250 * time.Millisecond, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			times := ProcessorTimes{MachineIdle: test.initialIdle}
-			measureBusyTime := NewBusyMeter(4, func() ProcessorTimes { return times })
+			times := ProcessorTimes{MachineIdle: test.initialIdle, AllowedCount: test.allowedCount}
+			meter := NewBusyMeter(4, func() ProcessorTimes { return times })
 			time.Sleep(time.Second)
-			times = ProcessorTimes{Process: time.Second, MachineIdle: test.finalIdle}
-			if actual := measureBusyTime(); actual != test.expected {
-				t.Errorf("%s: the busy time is %v, expected %v", name, actual, test.expected)
+			times.Process, times.MachineIdle = time.Second, test.finalIdle
+			busy, contended := meter.MeasureBusyTime(), meter.MeasureContendedTime()
+			if busy != test.expectedBusy || contended != test.expectedContended {
+				t.Errorf("%s: busy for %v and contended for %v, expected %v and %v", name, busy, contended, test.expectedBusy, test.expectedContended)
 			}
 		})
 	}

@@ -21,8 +21,9 @@ import (
 // NodeReport is a node's description of itself. Its counters restart with the node.
 type NodeReport struct {
 	Uptime time.Duration
-	// BusyTime is the result of Policy.MeasureBusyTime.
-	BusyTime time.Duration
+	// BusyTime and ContendedTime are the results of Policy.MeasureBusyTime and Policy.MeasureContendedTime.
+	BusyTime      time.Duration
+	ContendedTime time.Duration `json:",omitzero" version:"6"`
 	// FreeBytes and TotalBytes are the results of Policy.MeasureDisk.
 	FreeBytes, TotalBytes uint64
 	// IsLowOnSpace is set while the node drops its read replicas.
@@ -164,6 +165,9 @@ func (c *Controller) buildReport(request *placementpb.ReportRequest) *NodeReport
 	}
 	if c.MeasureBusyTime != nil {
 		report.BusyTime = c.MeasureBusyTime()
+	}
+	if c.MeasureContendedTime != nil {
+		report.ContendedTime = c.MeasureContendedTime()
 	}
 	if c.MeasureDisk != nil {
 		report.FreeBytes, report.TotalBytes = c.MeasureDisk()

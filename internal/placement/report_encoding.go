@@ -15,7 +15,7 @@ import (
 
 func encodeReport(r *NodeReport) []byte {
 	return codec.MarshalProtobuf(&placementpb.NodeReport{
-		UptimeNanoseconds: int64(r.Uptime), BusyNanoseconds: int64(r.BusyTime),
+		UptimeNanoseconds: int64(r.Uptime), BusyNanoseconds: int64(r.BusyTime), ContendedNanoseconds: int64(r.ContendedTime),
 		FreeBytes: r.FreeBytes, TotalBytes: r.TotalBytes, IsLowOnSpace: r.IsLowOnSpace,
 		Replicas: codec.ConvertSlice(r.Replicas, encodeReplicaReport), Witnesses: codec.ConvertSlice(r.Witnesses, encodeWitnessReport),
 	})
@@ -28,7 +28,8 @@ func decodeReport(data []byte) (*NodeReport, error) {
 	}
 	return &NodeReport{
 		Uptime: time.Duration(m.UptimeNanoseconds), BusyTime: time.Duration(m.BusyNanoseconds),
-		FreeBytes: m.FreeBytes, TotalBytes: m.TotalBytes, IsLowOnSpace: m.IsLowOnSpace,
+		ContendedTime: time.Duration(m.ContendedNanoseconds),
+		FreeBytes:     m.FreeBytes, TotalBytes: m.TotalBytes, IsLowOnSpace: m.IsLowOnSpace,
 		Replicas: codec.ConvertSlice(m.Replicas, decodeReplicaReport), Witnesses: codec.ConvertSlice(m.Witnesses, decodeWitnessReport),
 	}, nil
 }

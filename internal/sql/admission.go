@@ -4,23 +4,49 @@ import (
 	"time"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/clusterid"
 )
 
 // minOverloadSessions is the number of sessions below which the node is not probed: so few clients
 // cannot form a long queue.
 const minOverloadSessions = 128
 
-// measureQueueDelay returns the time that a statement waits for a CPU, here and at the nearby node that
-// has the most requests of this one.
+func (e *Engine) runAdmission() {
+	e.admission.Run(e.ctx, admission.GatewayConfig{
+		MeasureQueueDelay: e.measureQueueDelay, MeasureBusyTime: e.config.MeasureBusyTime,
+		ListBackloggedPeers: e.listBackloggedPeers, MeasurePeerQueueDelay: e.measurePeerQueueDelay, IsLeader: e.config.IsLeader,
+	})
+}
+
+func (e *Engine) hasManySessions() bool {
+	return max(e.countSessions(), int(e.node.ActiveCount.Load())) >= minOverloadSessions
+}
+
+// measureQueueDelay returns the time that a statement waits for a CPU of this node.
 func (e *Engine) measureQueueDelay() time.Duration {
-	if max(e.countSessions(), int(e.node.ActiveCount.Load())) < minOverloadSessions {
+	if !e.hasManySessions() {
 		return 0
 	}
 	if e.config.Transport == nil {
 		return admission.MeasureQueueDelay(nil)
 	}
-	localDelay := admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
-	return localDelay + e.config.Transport.MeasurePeerQueueDelay(e.ctx)
+	return admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
+}
+
+func (e *Engine) listBackloggedPeers() []clusterid.NodeID {
+	if e.config.Transport == nil || !e.hasManySessions() {
+		return nil
+	}
+	return e.config.Transport.ListBackloggedPeers()
+}
+
+// measurePeerQueueDelay first lets the transactions that have just been admitted send their requests.
+func (e *Engine) measurePeerQueueDelay(node clusterid.NodeID) time.Duration {
+	if !e.hasManySessions() {
+		return 0
+	}
+	admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
+	return e.config.Transport.MeasurePeerQueueDelay(e.ctx, node)
 }
 
 // admitTransaction decides on a transaction once, at its first query or DML statement. BEGIN is never

@@ -13,13 +13,13 @@ import (
 
 // exhaustAdmissions begins an overload whose passes take a minute, and uses up the first quota.
 func exhaustAdmissions(t *testing.T, controller *admission.Controller) {
-	go controller.Run(t.Context(), func() time.Duration {
+	go controller.Run(t.Context(), admission.Resource{MeasureQueueDelay: func() time.Duration {
 		_ = ctxtime.Sleep(t.Context(), time.Minute)
 		return time.Minute
-	})
+	}})
 	time.Sleep(3*time.Minute + time.Second)
 	cancelled, cancel := context.WithCancel(t.Context())
-	for cancel(); controller.Wait(cancelled, admission.Read) == nil; {
+	for cancel(); controller.Wait(cancelled, &admission.Ticket{Class: admission.Read}) == nil; {
 	}
 }
 
@@ -27,7 +27,7 @@ func TestOnlyTheFirstQueryWaitsForAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := NewEngine(Config{Store: kvtest.NewStore()})
 		defer engine.Close()
-		exhaustAdmissions(t, engine.admission)
+		exhaustAdmissions(t, engine.admission.Local)
 		s := engine.newSession(nil)
 		s.activity.cancel(errCancelled)
 		for i, text := range []string{"BEGIN", "SELECT 1", "SELECT 1", "COMMIT"} {
@@ -46,7 +46,7 @@ func TestExecuteWaitsForAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := NewEngine(Config{Store: kvtest.NewStore()})
 		defer engine.Close()
-		exhaustAdmissions(t, engine.admission)
+		exhaustAdmissions(t, engine.admission.Local)
 		s := engine.newSession(nil)
 		s.activity.cancel(errCancelled)
 		query, _ := engine.findStatement("SELECT 1")

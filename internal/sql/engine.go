@@ -73,8 +73,9 @@ type Config struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
 	IsFollower func() bool
-	// MeasureBusyTime becomes admission.Controller.MeasureBusyTime.
+	// MeasureBusyTime and IsLeader are those of admission.GatewayConfig. Transport requires IsLeader.
 	MeasureBusyTime func() time.Duration
+	IsLeader        func(clusterid.NodeID) bool
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
 	// Feeds, unless nil, enables logical replication and archives. Dial then connects subscriptions to their publishers.
@@ -110,7 +111,7 @@ type Engine struct {
 	subscriptions *subscription.Service
 	statements    statementCache
 	statistics    statisticsTable
-	admission     *admission.Controller
+	admission     *admission.Gateway
 	metrics       metrics
 
 	temporaryNamespaces temporaryNamespaces
@@ -129,7 +130,7 @@ func NewEngine(config Config) *Engine {
 		config.Jobs = jobs.NewRegistry(jobs.Config{Store: config.Store, Logger: config.Logger})
 	}
 	e := &Engine{
-		config: config, sessions: map[int32]*Session{}, jobPIDs: map[int32]bool{}, admission: admission.NewController(),
+		config: config, sessions: map[int32]*Session{}, jobPIDs: map[int32]bool{}, admission: admission.NewGateway(),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
@@ -143,8 +144,7 @@ func NewEngine(config Config) *Engine {
 		Transport: config.Transport, ListPeers: config.ListPeers, FindNode: getSessionNode,
 	})
 	e.forwarding = forward.NewNode(e.ctx, &e.node, e.locks, e.metrics.forwards)
-	e.admission.MeasureBusyTime = config.MeasureBusyTime
-	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
+	e.background.Go(e.runAdmission)
 	e.background.Go(e.watchLeadership)
 	e.background.Go(func() { e.node.TableStatistics.Run(e.ctx, e.node.ReadCatalog) })
 	e.schemaChanges.RegisterJobs()

@@ -10,11 +10,21 @@ import (
 // minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
 const minBacklogCallCount = 16
 
-// MeasurePeerQueueDelay sends a heartbeat behind the foreground calls of the nearby connection that has
+// ListBackloggedPeers returns the nodes that MeasurePeerQueueDelay would probe.
+func (t *Transport) ListBackloggedPeers() (nodes []clusterid.NodeID) {
+	for node, p := range *t.peers.Load() {
+		if p.findBusiestConnection() != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// MeasurePeerQueueDelay sends a nearby node a heartbeat behind the foreground calls of the connection that has
 // the most outstanding, and returns how much longer than the round-trip time the reply took. Calls that
 // wait for a lock or a disk do not delay it. It returns 0 if there are few calls or no reply.
-func (t *Transport) MeasurePeerQueueDelay(ctx context.Context) time.Duration {
-	c := t.findBusiestConnection()
+func (t *Transport) MeasurePeerQueueDelay(ctx context.Context, node clusterid.NodeID) time.Duration {
+	c := t.getPeer(node).findBusiestConnection()
 	if c == nil {
 		return 0
 	}
@@ -37,14 +47,12 @@ func (t *Transport) ProbeQueueDelay(node clusterid.NodeID, report func(time.Dura
 	})
 }
 
-func (t *Transport) findBusiestConnection() (busiest *connection) {
+func (p *peer) findBusiestConnection() (busiest *connection) {
 	maxCallCount := minBacklogCallCount - 1
-	for _, p := range *t.peers.Load() {
-		for stripe := 0; stripe < stripeCount && !p.isDistant(); stripe++ {
-			if c := p.connections[Foreground][stripe].Load(); c != nil && c.established.Load() {
-				if count := c.countCalls(); count > maxCallCount {
-					busiest, maxCallCount = c, count
-				}
+	for stripe := 0; stripe < stripeCount && !p.isDistant(); stripe++ {
+		if c := p.connections[Foreground][stripe].Load(); c != nil && c.established.Load() {
+			if count := c.countCalls(); count > maxCallCount {
+				busiest, maxCallCount = c, count
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func TestPeerQueueDelayCountsOnlyServiceTimeOfNearbyPeers(t *testing.T) {
 			for range callCount {
 				first.Start(2, transport.Foreground, methodIgnore, nil, func([]byte, error) {})
 			}
-			if delay := first.MeasurePeerQueueDelay(t.Context()); (delay - test.expected).Abs() > 2*millisecond {
+			if delay := first.MeasurePeerQueueDelay(t.Context(), 2); (delay - test.expected).Abs() > 2*millisecond {
 				t.Errorf("%+v: delay %v", test, delay)
 			}
 		})

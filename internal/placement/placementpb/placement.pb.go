@@ -158,16 +158,17 @@ func (x *ReportRequest) GetOmitsSizes() bool {
 
 // NodeReport is placement.NodeReport, which documents the fields.
 type NodeReport struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	BusyNanoseconds   int64                  `protobuf:"varint,2,opt,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty"`
-	FreeBytes         uint64                 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	TotalBytes        uint64                 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	IsLowOnSpace      bool                   `protobuf:"varint,5,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
-	Replicas          []*ReplicaReport       `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Witnesses         []*WitnessReport       `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds    int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	BusyNanoseconds      int64                  `protobuf:"varint,2,opt,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty"`
+	FreeBytes            uint64                 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes           uint64                 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	IsLowOnSpace         bool                   `protobuf:"varint,5,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	Replicas             []*ReplicaReport       `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Witnesses            []*WitnessReport       `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	ContendedNanoseconds int64                  `protobuf:"varint,8,opt,name=contended_nanoseconds,json=contendedNanoseconds,proto3" json:"contended_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -247,6 +248,13 @@ func (x *NodeReport) GetWitnesses() []*WitnessReport {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *NodeReport) GetContendedNanoseconds() int64 {
+	if x != nil {
+		return x.ContendedNanoseconds
+	}
+	return 0
 }
 
 // ReplicaReport is placement.ReplicaReport.
@@ -695,7 +703,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x13is_from_coordinator\x18\x01 \x01(\bR\x11isFromCoordinator\x12'\n" +
 	"\x0fcounts_outcomes\x18\x02 \x01(\bR\x0ecountsOutcomes\x12\x1f\n" +
 	"\vomits_sizes\x18\x03 \x01(\bR\n" +
-	"omitsSizes\"\xcf\x02\n" +
+	"omitsSizes\"\x84\x03\n" +
 	"\n" +
 	"NodeReport\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12)\n" +
@@ -706,7 +714,8 @@ const file_placement_proto_rawDesc = "" +
 	"totalBytes\x12%\n" +
 	"\x0fis_low_on_space\x18\x05 \x01(\bR\fisLowOnSpace\x12>\n" +
 	"\breplicas\x18\x06 \x03(\v2\".regionsql.placement.ReplicaReportR\breplicas\x12@\n" +
-	"\twitnesses\x18\a \x03(\v2\".regionsql.placement.WitnessReportR\twitnesses\"\xd6\x04\n" +
+	"\twitnesses\x18\a \x03(\v2\".regionsql.placement.WitnessReportR\twitnesses\x123\n" +
+	"\x15contended_nanoseconds\x18\b \x01(\x03R\x14contendedNanoseconds\"\xd6\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +

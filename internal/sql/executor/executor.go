@@ -37,7 +37,7 @@ type Node struct {
 	Statements      StatementCache
 	Routines        plan.RoutineLinker
 	TableStatistics *tablestats.Collector
-	Admission       *admission.Controller
+	Admission       *admission.Gateway
 	// ActiveCount is the number of executors that are running a request.
 	ActiveCount atomic.Int64
 	Plans       prometheus.Counter
@@ -138,7 +138,7 @@ func (x *Executor) applySettings(current *settings.Values) {
 }
 
 // Admit decides on a transaction once, at its first query or DML statement, whose expected effects are given.
-func (x *Executor) Admit(effects Effects) error {
+func (x *Executor) Admit(effects Effects) (err error) {
 	t := x.Txn
 	if t.IsAdmitted {
 		return nil
@@ -151,7 +151,8 @@ func (x *Executor) Admit(effects Effects) error {
 	} else if effects.Has(MayWrite) {
 		class = admission.Write
 	}
-	return x.node.Admission.Wait(x.Context.Ctx, class)
+	t.Admission, err = x.node.Admission.Admit(x.Context.Ctx, class)
+	return err
 }
 
 var noDeferral = exec.ConstraintModes{exec.AllConstraints: false}

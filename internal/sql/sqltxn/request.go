@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -69,7 +70,7 @@ func (t *Transaction) EndRequest() Work {
 	if work.RetryCount > 0 {
 		t.node.Retries.Add(float64(work.RetryCount))
 	}
-	t.Request, t.Work, t.Waits = Request{}, Work{}, Waits{}
+	t.Request, t.Work, t.Waits, t.Admission = Request{}, Work{}, Waits{}, admission.Ticket{}
 	return work
 }
 

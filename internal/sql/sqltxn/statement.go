@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
@@ -70,6 +71,7 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	}
 	initialOptions := *options // A continued statement must not repeat the requirements.
 	initialOptions.Snapshot, initialOptions.Locks = t.chooseSnapshot(start, isFirst), start.Locks
+	initialOptions.Admission, t.Admission = t.Admission, admission.Ticket{}
 	t.ContinueStatement(initialOptions)
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
 	err := t.Schema.loadCatalog(start.Staleness, isFirst && t.importedSnapshot == 0)

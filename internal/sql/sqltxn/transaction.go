@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -96,6 +97,8 @@ type block struct {
 	UsesSlotSnapshot bool
 	// IsAdmitted is set once admission control has decided on the transaction.
 	IsAdmitted bool
+	// Admission goes to the first statement that uses data, provided that the admitted request runs it.
+	Admission admission.Ticket
 	// HasAccessedTables is set once a statement has started to read or write a table, and HasSuspendedQueries
 	// once one has been left to continue during later ones.
 	HasAccessedTables, HasSuspendedQueries bool

@@ -1,0 +1,161 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterid"
+)
+
+// These are the values of Resource.ToleratedDelay. A peer's is lower, since its utilization is unknown.
+const (
+	toleratedLocalDelay = 50 * time.Millisecond
+	toleratedPeerDelay  = 25 * time.Millisecond
+)
+
+// GatewayConfig holds the measurements of a Gateway.
+type GatewayConfig struct {
+	// MeasureQueueDelay and MeasureBusyTime are those of this node's Resource.
+	MeasureQueueDelay, MeasureBusyTime func() time.Duration
+	// ListBackloggedPeers returns the nearby nodes that have enough requests of this one for a queue.
+	ListBackloggedPeers func() []clusterid.NodeID
+	// MeasurePeerQueueDelay is Resource.MeasureQueueDelay for one of them.
+	MeasurePeerQueueDelay func(clusterid.NodeID) time.Duration
+	// IsLeader reports whether a node leads a group of this region.
+	IsLeader func(clusterid.NodeID) bool
+}
+
+// Gateway admits the transactions of one node. Each waits for this node's processors, and for those of an overloaded
+// peer only if it needs that peer. It is safe for concurrent use.
+type Gateway struct {
+	// Local is the controller of this node's processors.
+	Local *Controller
+	// peers lists the overloaded peers. It is replaced under mutex.
+	peers atomic.Pointer[[]*peer]
+	mutex sync.Mutex
+}
+
+type peer struct {
+	*Controller
+	node     clusterid.NodeID
+	isLeader atomic.Bool
+}
+
+// NewGateway returns a gateway that admits everything until Run detects an overload.
+func NewGateway() *Gateway {
+	g := &Gateway{Local: NewController()}
+	g.peers.Store(new([]*peer))
+	return g
+}
+
+// Run probes this node and its backlogged peers until ctx ends.
+func (g *Gateway) Run(ctx context.Context, config GatewayConfig) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	probes.Go(func() {
+		g.Local.Run(ctx, Resource{config.MeasureQueueDelay, config.MeasureBusyTime, toleratedLocalDelay})
+	})
+	var probedNodes sync.Map
+	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
+		for _, p := range *g.peers.Load() {
+			p.isLeader.Store(config.IsLeader(p.node))
+		}
+		for _, node := range config.ListBackloggedPeers() {
+			if _, isProbed := probedNodes.LoadOrStore(node, nil); !isProbed {
+				probes.Go(func() {
+					defer probedNodes.Delete(node)
+					g.probePeer(ctx, &config, node)
+				})
+			}
+		}
+	}
+}
+
+// probePeer returns once node is not overloaded.
+func (g *Gateway) probePeer(ctx context.Context, config *GatewayConfig, node clusterid.NodeID) {
+	resource := &Resource{
+		MeasureQueueDelay: func() time.Duration { return config.MeasurePeerQueueDelay(node) }, ToleratedDelay: toleratedPeerDelay,
+	}
+	if !resource.detectOverload(ctx) {
+		return
+	}
+	overloaded := &peer{Controller: NewController(), node: node}
+	overloaded.isLeader.Store(config.IsLeader(node))
+	g.editPeers(func(peers []*peer) []*peer { return append(peers, overloaded) })
+	overloaded.runOverload(ctx, resource)
+	g.editPeers(func(peers []*peer) []*peer {
+		return slices.DeleteFunc(peers, func(p *peer) bool { return p == overloaded })
+	})
+}
+
+func (g *Gateway) editPeers(edit func([]*peer) []*peer) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.peers.Store(new(edit(slices.Clone(*g.peers.Load()))))
+}
+
+func (g *Gateway) findPeer(node clusterid.NodeID) *peer {
+	for _, p := range *g.peers.Load() {
+		if p.node == node {
+			return p
+		}
+	}
+	return nil
+}
+
+// Admit returns once a transaction of class may start, or fails like Controller.Wait. A block waits for every
+// overloaded leader, since its later statements are unknown and are never refused. Any other transaction must present
+// the ticket before its first request to a regional group.
+func (g *Gateway) Admit(ctx context.Context, class Class) (Ticket, error) {
+	peers := *g.peers.Load()
+	if len(peers) == 0 && !g.Local.isOverloaded.Load() {
+		return Ticket{}, nil
+	}
+	ticket := Ticket{Class: class, gateway: g}
+	err := g.Local.Wait(ctx, &ticket)
+	if class != Block {
+		return ticket, err
+	}
+	for _, p := range peers {
+		if err == nil && p.isLeader.Load() {
+			err = p.Wait(ctx, &ticket)
+		}
+	}
+	return Ticket{}, err
+}
+
+// CountWaiters returns the number of transactions that wait for admission.
+func (g *Gateway) CountWaiters() int {
+	count := g.Local.CountWaiters()
+	for _, p := range *g.peers.Load() {
+		count += p.CountWaiters()
+	}
+	return count
+}
+
+// Ticket is the state of one transaction's admission. The zero value needs no further admission.
+type Ticket struct {
+	Class   Class
+	gateway *Gateway
+	// totalWait counts against the timeout of each further wait.
+	totalWait time.Duration
+}
+
+// IsPending reports whether the transaction has yet to be admitted for the peers that it needs.
+func (t *Ticket) IsPending() bool { return t.gateway != nil }
+
+// IsPeerOverloaded reports whether WaitForPeer may wait for node. The ticket must be pending.
+func (t *Ticket) IsPeerOverloaded(node clusterid.NodeID) bool { return t.gateway.findPeer(node) != nil }
+
+// WaitForPeer returns once the transaction may send requests to node, or fails like Controller.Wait. The ticket must
+// be pending.
+func (t *Ticket) WaitForPeer(ctx context.Context, node clusterid.NodeID) error {
+	if p := t.gateway.findPeer(node); p != nil {
+		return p.Wait(ctx, t)
+	}
+	return nil
+}
