@@ -511,3 +511,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A migration made a feed send NULL for a dropped column](backfill-sends-dropped-column.md) | Each backfilled row of a published table has a record |
 | [The driver withheld the offered load](driver-withholds-offered-load.md) | Pools stopped growing, and the timeout included the wait for a connection |
 | [A test's COPY stopped virtual time](copy-stops-virtual-time.md) | Tests use one helper that waits on no mutex |
+| [A node that lost CPU time throttled its whole region](slow-node-throttles-region.md) | Admission for each node; a starved leader hands over |
