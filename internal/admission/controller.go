@@ -46,17 +46,19 @@ type Resource struct {
 	// MeasureQueueDelay returns the time that a request now waits for them, and takes that long. It returns 0 if
 	// there are too few requests for a queue, or if the node does not answer.
 	MeasureQueueDelay func() time.Duration
-	// MeasureBusyTime, unless nil, returns the cumulative time without a spare processor.
-	MeasureBusyTime func() time.Duration
-	// ToleratedDelay is the queue delay up to which the quota grows, unless MeasureBusyTime shows saturation.
+	// ToleratedDelay is the queue delay up to which the quota grows.
 	ToleratedDelay time.Duration
+	// IsSaturated, unless nil, reports whether the node has no spare processor. Only targetQueueDelay is then tolerated.
+	IsSaturated func() bool
 }
 
 // Controller admits the transactions that need one Resource. It is safe for concurrent use.
 type Controller struct {
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
-	waiterAdded  chan struct{}
+	// isSustained is that of the current overload's backlogTracker.
+	isSustained atomic.Bool
+	waiterAdded chan struct{}
 
 	mutex sync.Mutex
 	queue fairQueue
@@ -93,6 +95,7 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
 		waiterCount := c.startPass(sizer.getQuota(), backlog.isSustained, queueDelay > 0)
 		backlog.recordPass(waiterCount)
+		c.isSustained.Store(backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
 		sizer.recordPass(queueDelay, waiterCount > 0)
 		if waiterCount > 0 {

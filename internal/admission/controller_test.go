@@ -34,7 +34,7 @@ func startOverloadedNode(t *testing.T) *node {
 	var running sync.WaitGroup
 	t.Cleanup(func() { cancel(); running.Wait() })
 	running.Go(func() {
-		n.Run(ctx, Resource{MeasureBusyTime: measureBusyTime, ToleratedDelay: toleratedLocalDelay, MeasureQueueDelay: func() time.Duration {
+		n.Run(ctx, Resource{IsSaturated: newSaturationCheck(measureBusyTime), ToleratedDelay: toleratedLocalDelay, MeasureQueueDelay: func() time.Duration {
 			if !n.isBusy.Load() {
 				return MeasureQueueDelay(nil)
 			}

@@ -11,17 +11,19 @@ import (
 	"regionsql/internal/clusterid"
 )
 
-// These are the values of Resource.ToleratedDelay. A peer's is lower, since its utilization is unknown.
 const (
+	// These are the values of Resource.ToleratedDelay. A peer's is lower, since its utilization is unknown.
 	toleratedLocalDelay = 50 * time.Millisecond
 	toleratedPeerDelay  = 25 * time.Millisecond
 )
 
 // GatewayConfig holds the measurements of a Gateway.
 type GatewayConfig struct {
-	// MeasureQueueDelay and MeasureBusyTime are those of this node's Resource.
-	MeasureQueueDelay, MeasureBusyTime func() time.Duration
-	// ListBackloggedPeers returns the nearby nodes that have enough requests of this one for a queue.
+	// MeasureQueueDelay is that of this node's Resource.
+	MeasureQueueDelay func() time.Duration
+	// MeasureBusyTime, unless nil, returns this node's cumulative time without a spare processor.
+	MeasureBusyTime func() time.Duration
+	// ListBackloggedPeers returns the nearby nodes that have enough requests of this one for a queue, the busiest first.
 	ListBackloggedPeers func() []clusterid.NodeID
 	// MeasurePeerQueueDelay is Resource.MeasureQueueDelay for one of them.
 	MeasurePeerQueueDelay func(clusterid.NodeID) time.Duration
@@ -56,9 +58,7 @@ func NewGateway() *Gateway {
 func (g *Gateway) Run(ctx context.Context, config GatewayConfig) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	probes.Go(func() {
-		g.Local.Run(ctx, Resource{config.MeasureQueueDelay, config.MeasureBusyTime, toleratedLocalDelay})
-	})
+	probes.Go(func() { g.probeLocalNode(ctx, &config) })
 	var probedNodes sync.Map
 	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
 		for _, p := range *g.peers.Load() {
@@ -75,11 +75,28 @@ func (g *Gateway) Run(ctx context.Context, config GatewayConfig) {
 	}
 }
 
+// probeLocalNode returns when ctx ends. While this node is saturated and refuses its excess, its passes also wait for
+// the busiest peer. A longer queue there would gain little, and would delay that peer's own refusals.
+func (g *Gateway) probeLocalNode(ctx context.Context, config *GatewayConfig) {
+	isSaturated := newSaturationCheck(config.MeasureBusyTime)
+	measureQueueDelay := func() time.Duration {
+		delay := config.MeasureQueueDelay()
+		if g.Local.isSustained.Load() && isSaturated() {
+			if peers := config.ListBackloggedPeers(); len(peers) > 0 {
+				delay += config.MeasurePeerQueueDelay(peers[0])
+			}
+		}
+		return delay
+	}
+	g.Local.Run(ctx, Resource{MeasureQueueDelay: measureQueueDelay, ToleratedDelay: toleratedLocalDelay, IsSaturated: isSaturated})
+}
+
 // probePeer returns once node is not overloaded.
 func (g *Gateway) probePeer(ctx context.Context, config *GatewayConfig, node clusterid.NodeID) {
-	resource := &Resource{
-		MeasureQueueDelay: func() time.Duration { return config.MeasurePeerQueueDelay(node) }, ToleratedDelay: toleratedPeerDelay,
-	}
+	resource := &Resource{ToleratedDelay: toleratedPeerDelay, MeasureQueueDelay: func() time.Duration {
+		config.MeasureQueueDelay() // The transactions that have just been admitted send their requests first.
+		return config.MeasurePeerQueueDelay(node)
+	}}
 	if !resource.detectOverload(ctx) {
 		return
 	}

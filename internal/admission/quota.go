@@ -16,7 +16,7 @@ const (
 	maxScale         = 32
 	minLatePassCount = 4
 
-	// A node has no spare processor from maxSpareUtilization. A pass is then timely only within targetQueueDelay.
+	// A node has no spare processor from maxSpareUtilization.
 	maxSpareUtilization = 0.8
 	// utilizationInterval is long against the 10 ms resolution of the kernel's processor times.
 	utilizationInterval = 250 * time.Millisecond
@@ -29,11 +29,6 @@ type quotaSizer struct {
 	resource      *Resource
 	scale         float64
 	latePassCount int
-
-	// These describe the last measurement of utilization.
-	measuredAt  time.Time
-	busyTime    time.Duration
-	isSaturated bool
 }
 
 func newQuotaSizer(resource *Resource) *quotaSizer { return &quotaSizer{resource: resource, scale: 1} }
@@ -41,7 +36,11 @@ func newQuotaSizer(resource *Resource) *quotaSizer { return &quotaSizer{resource
 func (s *quotaSizer) getQuota() int { return int(s.scale * float64(getBaseQuota())) }
 
 func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
-	if queueDelay > s.measureToleratedDelay() {
+	toleratedDelay := s.resource.ToleratedDelay
+	if s.resource.IsSaturated != nil && s.resource.IsSaturated() {
+		toleratedDelay = targetQueueDelay
+	}
+	if queueDelay > toleratedDelay {
 		if s.latePassCount++; s.latePassCount >= minLatePassCount {
 			s.scale = max(s.scale/growthFactor, 1)
 		}
@@ -50,14 +49,19 @@ func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
 	}
 }
 
-func (s *quotaSizer) measureToleratedDelay() time.Duration {
-	if elapsed := time.Since(s.measuredAt); s.resource.MeasureBusyTime != nil && elapsed >= utilizationInterval {
-		busyTime := s.resource.MeasureBusyTime()
-		s.isSaturated = s.measuredAt.IsZero() || (busyTime-s.busyTime).Seconds() >= maxSpareUtilization*elapsed.Seconds()
-		s.measuredAt, s.busyTime = time.Now(), busyTime
+// newSaturationCheck returns a Resource.IsSaturated for one caller. measureBusyTime returns the cumulative time without
+// a spare processor. If it is nil, there is never one.
+func newSaturationCheck(measureBusyTime func() time.Duration) func() bool {
+	var measuredAt time.Time
+	var previousBusyTime time.Duration
+	isSaturated := true
+	return func() bool {
+		if elapsed := time.Since(measuredAt); measureBusyTime != nil && elapsed >= utilizationInterval {
+			// A longer interval includes the time before this overload.
+			busyTime, isRecent := measureBusyTime(), elapsed < 4*utilizationInterval
+			isSaturated = !isRecent || (busyTime-previousBusyTime).Seconds() >= maxSpareUtilization*elapsed.Seconds()
+			measuredAt, previousBusyTime = time.Now(), busyTime
+		}
+		return isSaturated
 	}
-	if s.isSaturated {
-		return targetQueueDelay
-	}
-	return s.resource.ToleratedDelay
 }

@@ -40,12 +40,10 @@ func (e *Engine) listBackloggedPeers() []clusterid.NodeID {
 	return e.config.Transport.ListBackloggedPeers()
 }
 
-// measurePeerQueueDelay first lets the transactions that have just been admitted send their requests.
 func (e *Engine) measurePeerQueueDelay(node clusterid.NodeID) time.Duration {
 	if !e.hasManySessions() {
 		return 0
 	}
-	admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
 	return e.config.Transport.MeasurePeerQueueDelay(e.ctx, node)
 }
 

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"regionsql/internal/clusterid"
@@ -10,14 +12,15 @@ import (
 // minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
 const minBacklogCallCount = 16
 
-// ListBackloggedPeers returns the nodes that MeasurePeerQueueDelay would probe.
-func (t *Transport) ListBackloggedPeers() (nodes []clusterid.NodeID) {
+// ListBackloggedPeers returns the nodes that MeasurePeerQueueDelay would probe, the busiest first.
+func (t *Transport) ListBackloggedPeers() []clusterid.NodeID {
+	callCounts := map[clusterid.NodeID]int{}
 	for node, p := range *t.peers.Load() {
-		if p.findBusiestConnection() != nil {
-			nodes = append(nodes, node)
+		if c := p.findBusiestConnection(); c != nil {
+			callCounts[node] = c.countCalls()
 		}
 	}
-	return nodes
+	return slices.SortedFunc(maps.Keys(callCounts), func(a, b clusterid.NodeID) int { return callCounts[b] - callCounts[a] })
 }
 
 // MeasurePeerQueueDelay sends a nearby node a heartbeat behind the foreground calls of the connection that has

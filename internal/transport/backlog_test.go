@@ -21,6 +21,9 @@ func TestPeerQueueDelayCountsOnlyServiceTimeOfNearbyPeers(t *testing.T) {
 			for range callCount {
 				first.Start(2, transport.Foreground, methodIgnore, nil, func([]byte, error) {})
 			}
+			if peers := first.ListBackloggedPeers(); (len(peers) == 1) != (test.roundTrip < 80*millisecond) {
+				t.Errorf("%+v: the backlogged peers are %v", test, peers)
+			}
 			if delay := first.MeasurePeerQueueDelay(t.Context(), 2); (delay - test.expected).Abs() > 2*millisecond {
 				t.Errorf("%+v: delay %v", test, delay)
 			}
