@@ -129,3 +129,27 @@ unchanged build, on 6 cores each. None was kept.
 
 On separate machines a pass mostly waits for a network, and the fixed quota refused work while processors were idle.
 [The measurements of the peak](../measurements/peak.md#nodes-refused-work-while-their-processors-were-idle) have the change.
+
+## One queue for each node
+
+A quota per pass is a window, so it limits the rate to a quota per round trip of whatever the pass waits for. With the busiest peer in every pass,
+[one slow node throttled all transactions of its region](../bugs/slow-node-throttles-region.md). Three rules replace that.
+
+- **Each overloaded node has its own queue in each gateway.** A single statement joins it just before its first regional request, when the router knows the node and nothing is locked.
+  A read avoids an overloaded follower instead. A block joins the queues of all overloaded leaders at its first query, because no later statement may be refused.
+- **Jitter is no queue.** The quota grows after any timely pass, and shrinks only after four late ones in a row. It used to shrink after each pass over 50 ms.
+- **A shrinking backlog is no overload.** It is served in order with the long timeout. Serving the newest first had starved the oldest waiters of any stall over 200 ms.
+
+Not built: admission at the leader, where refusals would cost the saturated node CPU time and need a new status; and asking a peer for its utilization, which misses a bottleneck in one thread.
+
+`scenarios.sh BINARY three-nodes 1700 overload:12` with 4 server cores and 50,000 products. Each variant ran beside the old build on a busy machine, so compare within a cell (old, new).
+
+| Variant | Goodput of operations, % | p99 of failures, ms |
+| --- | --- | --- |
+| Separate queues only | 92, 100; 89, 109; 79, 83 | 198, **564**; 264, 354; 333, 463 |
+| A peer's quota shrinks to a quarter while the gateway refuses | 78, 103; 93, 132 | 386, **882**; 252, 454 |
+| A saturated gateway that refuses also waits for its busiest peer, as before (chosen) | 97, 90; 79, 79 | 227, 434; 353, 385 |
+
+A peer's queue counts only the transactions that need it, so the followers sent the leader more. Its own passes then took up to 100 ms, and so did each round of its refusals.
+The smaller quota also capped the refusals at that queue, and cheap reads displaced checkouts, which fell to 74%. The chosen variant keeps the earlier behaviour only where the gateway has no
+spare processor anyway. Refusals in the first two seconds of an overload are later than they were, by design.

@@ -76,3 +76,14 @@ continuously, which would undo divisions by load.
 - An even load was not enough for growth: six nodes gave 1.35 times the rate of three until [writes were paced](write-pacing.md).
 - With `GOMAXPROCS=1` a leader was saturated at about half a core of CPU time and shed nothing, apparently because each log sync held the only
   scheduler. A node now runs a scheduler more.
+
+## Capacity instead of utilization
+
+A node counted as busy once its machine had little idle time, whoever used it. On 45 machines with six or seven nodes each, nodes that used 0.17 cores were therefore busy,
+and balancing took 167 groups to 463. A leader that lost half of its CPU time had its groups divided, which cost it more.
+
+A node now also reports the time that others took. Its **capacity** is what it uses plus what is idle, and it is busy from 65% of that. Differences of spare time still choose
+the receiver, so nodes that share processors exchange nothing. A busy node with under three quarters of a follower's capacity is **starved**. The coordinator checks that every second,
+transfers all of its leaderships to one follower, and copies no rows for it. It gets load back only once it has the capacity again, which needs no timer.
+
+A node could instead have declared itself degraded, as [for a slow network](slow-leaders.md). It cannot tell whether its followers are as starved, and on shared processors all are.
