@@ -22,7 +22,7 @@ func TestIdleTimeCoversOnlyTheAllowedProcessors(t *testing.T) {
 	}))
 	proc, err := procfs.NewFS(directory)
 	testutil.RequireNoError(t, err)
-	if idleTime := readIdleTime(proc); idleTime != 7*time.Second {
-		t.Errorf("the idle time is %v, expected 7s", idleTime)
+	if idleTime, allowedCount := readIdleTime(proc); idleTime != 7*time.Second || allowedCount != 2 {
+		t.Errorf("the idle time is %v on %d processors, expected 7s on 2", idleTime, allowedCount)
 	}
 }
