@@ -12,6 +12,6 @@ A model judged each entry by a test where one is named, and otherwise by reading
 | K29 | A backup's secrets stay on every disk | Bug, [fixed](../bugs/backup-secrets-stay-on-disks.md) | `TestSecretsOfEndedJobsAreOnNoDisk` |
 | K30 | A receipt takes unreplicated rows to other regions | Bug, [fixed](../bugs/receipt-exports-unreplicated-rows.md) | `TestReceiptTakesNoUnreplicatedRowToAnotherRegion` |
 | K32 | Replicas trust the keys in a peer's request | By design | A peer has a node's certificate, and may lead a group or read any row anyway |
-| K33 | An archive has the rows of temporary tables | Open | A stream filters by key, without the schema of each commit. No restore shows them. `TestArchiveStillContainsTemporaryRows` |
+| K33 | An archive has the rows of temporary tables | [Fixed](../bugs/archive-has-temporary-rows.md) | A stream filters by key, without the schema of each commit. `TestArchiveHasNoTemporaryRows` |
 | K34 | A restore does not detect an altered `plan` | No bug | It never reads that file, and the job that does authenticates it. `TestDamagedFileIsRefusedByNameBeforeAnythingIsVisible` has every other file |
 | K35 | Logins and `Parse` bypass admission control | True; no server fault shown | `MaxHandshakes` bounds logins, and a server derives no key in SCRAM. In [the one collapse](fault-simulation.md#logins-after-a-long-outage) the servers were healthy, and shared three cores with the driver. Not measured again |

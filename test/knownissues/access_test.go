@@ -3,12 +3,6 @@
 package knownissues
 
 import (
-	"bytes"
-	"crypto/rand"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,25 +23,5 @@ func TestRangeBoundaryStillTakesAnUnreplicatedKeyToAnotherRegion(t *testing.T) {
 		if cluster.FindOnDisk(t, 9, []byte("private-name-")) == "" {
 			t.Errorf("another region's disk has no key, expected the range boundary; %s", removalHint)
 		}
-	})
-}
-
-func TestArchiveStillContainsTemporaryRows(t *testing.T) {
-	connection := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}).Connect(1)
-	directory, secret := t.TempDir(), make([]byte, 64) // Compression leaves random bytes as they are.
-	rand.Read(secret)
-	startArchive(t, connection, directory)
-	servertest.Execute(t, connection, "CREATE TEMP TABLE drafts (content bytea)")
-	servertest.WaitUntil(t, 2*time.Minute, func() error {
-		servertest.Execute(t, connection, fmt.Sprintf(`TRUNCATE drafts; INSERT INTO drafts VALUES ('\x%x')`, secret))
-		time.Sleep(time.Second)
-		failure := fmt.Errorf("no file has the temporary row; %s", removalHint)
-		_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, secret) { // The archive renames files meanwhile.
-				failure = nil
-			}
-			return nil
-		})
-		return failure
 	})
 }

@@ -290,6 +290,32 @@ func TestUnreachableStoreDelaysNoCommitAndItsGapIsNeverRestoredOver(t *testing.T
 	})
 }
 
+func TestArchiveHasNoTemporaryRows(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, singleNode), newLocation(t)
+		operator := source.Connect(1)
+		startArchive(t, operator, location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		const insertDraft = "INSERT INTO drafts VALUES ('private' || '-draft')"
+		for _, statement := range []string{
+			"CREATE TEMP TABLE drafts (content text PRIMARY KEY)", insertDraft, "CREATE INDEX ON drafts (lower(content))",
+			"ALTER TABLE drafts ALTER content TYPE varchar(50)", "TRUNCATE drafts", insertDraft, "DROP TABLE drafts",
+			"CREATE TEMP TABLE drafts AS SELECT 'private' || '-draft' AS content", "CREATE TABLE letters AS SELECT 'public' || '-letter' AS content",
+		} {
+			servertest.Execute(t, operator, statement)
+		}
+		time.Sleep(10 * time.Second)
+		stopArchive(t, operator)
+		var content []byte
+		for _, path := range listFiles(t, location.Url) {
+			content = append(content, backup.DecompressFile(t, path)...)
+		}
+		if hasLetter, hasDraft := strings.Contains(string(content), "public-letter"), strings.Contains(string(content), "private-draft"); !hasLetter || hasDraft {
+			t.Errorf("the archive has the permanent row: %t, and the temporary row: %t; expected only the former", hasLetter, hasDraft)
+		}
+	})
+}
+
 func TestArchiveExpiresOldFilesAndHasNoSecret(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		source, location := servertest.Start(t, singleNode), newLocation(t)

@@ -40,9 +40,9 @@ func getPartName(name, attempt string, number uint64) string {
 	return fmt.Sprintf("%s.%s.%d", name, attempt, number)
 }
 
-// isArchived excludes the rows of the cluster's own state. Those of jobs have secrets.
+// isArchived excludes the rows of temporary tables, and of the cluster's own state. Those of jobs have secrets.
 func isArchived(key []byte, catalogSpans []kvkey.Span) bool {
-	return binary.BigEndian.Uint32(key[kvkey.KeyspacePrefixLength-4:]) >= kvkey.FirstUserKeyspace ||
+	return binary.BigEndian.Uint32(key[kvkey.KeyspacePrefixLength-4:]) >= kvkey.FirstUserKeyspace && !schema.IsTemporaryKey(key) ||
 		slices.ContainsFunc(catalogSpans, func(span kvkey.Span) bool { return span.Contains(key) })
 }
 

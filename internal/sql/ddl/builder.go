@@ -89,7 +89,9 @@ func (s *statement) assignStorage(target *schema.Table, replacesAll bool) {
 		if index := &target.Indexes[i]; replacesAll || index.StorageID == 0 {
 			index.StorageID = s.allocateOID()
 			index.MarkUpToDate()
-			index.Keyspace = cmp.Or(index.Keyspace, index.StorageID)
+			if index.Keyspace = cmp.Or(index.Keyspace, index.StorageID); target.IsTemporary() {
+				index.StorageID += schema.TemporaryStorageOffset
+			}
 		}
 	}
 }

@@ -17,6 +17,14 @@ const (
 	DropRelation OnCommit = "drop"
 )
 
+// TemporaryStorageOffset is added to each StorageID of a temporary table, so that its keys show that without a catalog.
+const TemporaryStorageOffset = MaxAllocatedOID + 1
+
+// IsTemporaryKey reports whether key belongs to a table that is temporary. Those of 0.4.0 are not marked.
+func IsTemporaryKey(key []byte) bool {
+	return getStorageID(key)&^MaxAllocatedOID == TemporaryStorageOffset
+}
+
 // IsTemporary reports whether t is in the namespace of a session.
 func (t *Table) IsTemporary() bool { return t.OnCommit != "" }
 
