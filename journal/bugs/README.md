@@ -452,6 +452,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An argument of `EXECUTE` lost its writes](execute-argument-loses-writes.md) | It ran as a statement of its own |
 | [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |
 | [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |
+| [A schema that the search path named twice made its functions ambiguous](repeated-schema-in-search-path.md) | Each schema is searched once |
 | [The status page called tables safe that a recovery would lose](status-misreports-region-loss.md) | The list follows the copies that answer, and not the settings |
 | [Locks, recent writes, streams and exported snapshots exceeded the memory limit](accumulated-memory-was-unbounded.md) | Each has a budget or a limit, and the largest consumer reaches its share first |
 | [Partitions kept outdated copies of `ttl` and `durability`](partition-copies-parent-parameters.md) | Rows expired under a removed `ttl`; the catalog now looks both up in the ancestors |
@@ -507,6 +508,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Loops over input ignored a cancellation](loops-ignore-cancellation.md) | Domain checks, text search, GIN entries and `format` poll |
 | [A backup's key and credentials stayed on every disk](backup-secrets-stay-on-disks.md) | The record has them sealed, with a key that each node erases |
 | [A receipt took unreplicated rows to other regions](receipt-exports-unreplicated-rows.md) | Such a reply is not logged |
+| [An archive contained the rows of temporary tables](archive-has-temporary-rows.md) | Their keys identify them |
 | [An update that changed no value filled the disks of its voters](operation-records-fill-the-disk.md) | Operation records that hold a row count as growth |
 | [A migration made a feed send NULL for a dropped column](backfill-sends-dropped-column.md) | Each backfilled row of a published table has a record |
 | [The driver withheld the offered load](driver-withholds-offered-load.md) | Pools stopped growing, and the timeout included the wait for a connection |

@@ -34,4 +34,7 @@ resolved its target by name as that role. `Environment.AuthorizedTarget` exempts
 **So did the check of a partition's owner.** It refused every expression or predicate in an index of the parent if a partition had an unrelated owner. It now refuses only those with a routine or
 a domain. Test: `TestIndexOfBuiltinFunctionsNeedsNoPrivilegeOnAPartition`.
 
+**So did the check of `EXECUTE`.** `CREATE TABLE AS` and a refresh checked the query's domain values again, and so gave `42501` without `EXECUTE` on a function of that check. PostgreSQL does not
+repeat it, and `dml.NewQueryLoader` no longer does. Test: `domain_copy.sql`.
+
 **As in PostgreSQL 15.** A writer runs the table's triggers as itself, including the `AFTER` triggers of a cascade. Row expiry is such a writer.

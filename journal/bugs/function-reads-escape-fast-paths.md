@@ -25,3 +25,6 @@ passed too: a plain comparison filters at the replica, so the scan never became 
 **Regression.** A model that reviewed the fix found that a report evaluated subqueries that no row needs, only to hash them: 6.1 s instead of 0.15 s.
 The hash now omits up to 16 values that the gateway has not evaluated, and names them in its lowest bits, so no message changes. A part that needs one declines,
 and is asked again with all values, which repeats up to a second of its work (`TestReportEvaluatesOnlyTheSubqueriesThatRowsNeed`).
+
+**Regression.** A model that reviewed the fix found that no estimate called a routine any more, so `created > get_cutoff() ORDER BY id LIMIT 5` scanned the table. Estimates now call those that
+cannot use a table (`TestPlanChoiceCallsARoutineThatUsesNoTable`). One that reads a table would do so before the statement has its locks and has chosen its region, and stays unknown.

@@ -109,6 +109,27 @@ func TestPlanChoiceCallsNoRoutine(t *testing.T) {
 	})
 }
 
+func TestPlanChoiceCallsARoutineThatUsesNoTable(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		// Any body may use a domain, and the check of this one reads a table.
+		servertest.Execute(t, connection, `DROP DOMAIN stocked_sku CASCADE;
+			CREATE TABLE visits (id int PRIMARY KEY, created int); CREATE INDEX ON visits (created);
+			INSERT INTO visits SELECT g, g FROM generate_series(1, 20000) g;
+			CREATE FUNCTION get_cutoff(age int) RETURNS int STABLE LANGUAGE sql AS $$ SELECT current_setting('test.today')::int - age $$`)
+		servertest.Execute(t, connection, "ANALYZE visits")
+		for today, usesIndex := range map[int]bool{20000: true, 20: false} {
+			servertest.Execute(t, connection, fmt.Sprint("SET test.today = ", today))
+			const query = "SELECT id FROM visits WHERE created > get_cutoff(10) ORDER BY id LIMIT 1"
+			if plan := describeResults(t, connection, "EXPLAIN "+query); strings.Contains(plan, "visits_created_idx") != usesIndex {
+				t.Errorf("test.today = %d gives this plan, expected usesIndex = %t: %s", today, usesIndex, plan)
+			}
+			expectResults(t, connection, query, fmt.Sprintf("[[%d]]", today-9))
+		}
+		// An estimate leaves its error to the execution.
+		expectResults(t, connection, "SELECT (SELECT id FROM visits WHERE created > get_cutoff(-2147483647) ORDER BY id LIMIT 1) FROM visits WHERE id = 0", "[]")
+	})
+}
+
 func TestCursorReadsThroughAFunctionAtItsOwnSnapshot(t *testing.T) {
 	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		for _, output := range []string{

@@ -13,12 +13,13 @@ import (
 	"regionsql/internal/testutil"
 )
 
-// The choice of a plan calls no routine, so it expects many matching rows, and scans the primary key for the first five.
+// The choice of a plan calls no routine that may read a table, so it expects many matching rows, and scans the primary key for the first five.
 func TestFunctionAsABoundStillGivesAFullScan(t *testing.T) {
 	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	servertest.Execute(t, connection, `CREATE TABLE events (id int PRIMARY KEY, created int); CREATE INDEX ON events (created);
 		INSERT INTO events SELECT g, g FROM generate_series(1, 20000) g;
-		CREATE FUNCTION get_cutoff() RETURNS int STABLE LANGUAGE sql AS 'SELECT 19990'`)
+		CREATE TABLE cutoffs AS SELECT 19990 AS created;
+		CREATE FUNCTION get_cutoff() RETURNS int STABLE LANGUAGE sql AS 'SELECT created FROM cutoffs'`)
 	servertest.Execute(t, connection, "ANALYZE events")
 	explainQuery := func(bound string) (plan string, usesIndex bool) {
 		rows, _ := connection.Query(t.Context(), "EXPLAIN SELECT id FROM events WHERE created > "+bound+" ORDER BY id LIMIT 5")

@@ -201,7 +201,7 @@ func (s *selection) resolveReferences(oid schema.OID) {
 // including what only a quoted body names, and what is not declared immutable.
 func (s *selection) resolveEvaluationDependencies(relation *schema.Table) {
 	for _, result := range relation.ListStoredResults() {
-		for _, oid := range s.source.ListEvaluationDependencies(relation, result.Expressions...) {
+		for _, oid := range s.source.ListEvaluationDependencies(relation, nil, result.Expressions...) {
 			resolved := s.resolveOID(oid)
 			if old := s.source.GetRoutine(oid); old != nil && s.added[oid] == nil && !s.hasSameDefinition(old, s.editor.GetRoutine(resolved)) {
 				failDifferent(old)

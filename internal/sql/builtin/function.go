@@ -49,7 +49,8 @@ type Function struct {
 	Effects    Effects
 	// IsRoutine marks a function that a user has defined. It has one column, which may be a record.
 	IsRoutine bool
-	// UsesNoTable marks, within a mutation, a volatile routine whose body is known to neither read nor write a table.
+	// UsesNoTable marks a routine whose body is known to neither read nor write a table. It is computed only for a volatile
+	// one within a mutation, and for another one whose arguments are constant within the statement.
 	UsesNoTable bool
 	// IsAuthorized marks a call of a routine for which its statement has already checked the EXECUTE privilege.
 	IsAuthorized bool

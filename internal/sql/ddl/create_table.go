@@ -110,7 +110,7 @@ func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowC
 	pgerror.Raise(s.UseQueryTables(query))
 	s.ensurePartitions()
 	invariant.AssertLocal(s.command.request.Context.Txn == s.Context.Txn, "CREATE TABLE AS runs in the client's transaction")
-	loader := pgerror.Must(dml.NewLoader(s.Environment, s.Context, target, exec.NewSlotRange(0, len(query.Columns))))
+	loader := pgerror.Must(dml.NewQueryLoader(s.Environment, s.Context, target, exec.NewSlotRange(0, len(query.Columns))))
 	pgerror.Raise(s.RunQuery(query, loader.Add))
 	return pgerror.Must(loader.Finish())
 }

@@ -97,11 +97,21 @@ func (s *statement) findRedefinition(original, current schema.Descriptor) redefi
 	default:
 		return redefinition{}
 	}
-	oid := original.GetObject().OID
+	oid, results := original.GetObject().OID, map[[2]schema.OID]bool{}
+	mayCall := func(caller, callee *schema.Routine) bool {
+		pair := [2]schema.OID{caller.OID, callee.OID}
+		if _, isKnown := results[pair]; !isKnown {
+			environment := s.newStoredEnvironment(s.base)
+			environment.IsStored = false // A quoted body has plain names.
+			environment.SearchPath = []string{s.base.GetNamespace(callee.Namespace).Name, s.base.GetNamespace(caller.Namespace).Name}
+			results[pair] = environment.Routines.MayCall(environment, caller, callee)
+		}
+		return results[pair]
+	}
 	return redefinition{original, func(relation *schema.Table, expressions []string) bool {
 		// A quoted body loses an object that is dropped or renamed, and another one could then take its name.
-		return slices.Contains(s.base.ListEvaluationDependencies(relation, expressions...), oid) &&
-			(isRedefined || !slices.Contains(s.editor.ListEvaluationDependencies(relation, expressions...), oid))
+		return slices.Contains(s.base.ListEvaluationDependencies(relation, mayCall, expressions...), oid) &&
+			(isRedefined || !slices.Contains(s.editor.ListEvaluationDependencies(relation, nil, expressions...), oid))
 	}}
 }
 

@@ -41,6 +41,13 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	return &Loader{insertion: n, run: run, valueSlot: valueSlot}, nil
 }
 
+// NewQueryLoader is NewLoader for the query that has defined the columns. As in PostgreSQL, it does not repeat the checks of their domains.
+func NewQueryLoader(environment *plan.Environment, c *exec.Context, target *schema.Table, ordinals []int) (*Loader, error) {
+	unchecked := *environment
+	unchecked.SkipsDomainChecks = true
+	return NewLoader(&unchecked, c, target, ordinals)
+}
+
 // compileSlotValues returns the values to assign to the columns at ordinals. They are in the slots from valueSlot on.
 func compileSlotValues(scope *plan.Scope, target *schema.Table, ordinals []int, valueSlot int) (values []exec.Expr, err error) {
 	values = make([]exec.Expr, len(ordinals))

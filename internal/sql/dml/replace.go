@@ -39,7 +39,7 @@ func ReplaceRows(
 	produceRows func(visit func([]types.Value) error) error,
 ) (err error) {
 	defer pgerror.RecoverRaised(&err)
-	r := &replacement{Loader: pgerror.Must(NewLoader(environment, c, target, ordinals)), ordinals: ordinals, counts: map[rowDigest]rowCounts{}}
+	r := &replacement{Loader: pgerror.Must(NewQueryLoader(environment, c, target, ordinals)), ordinals: ordinals, counts: map[rowDigest]rowCounts{}}
 	s := r.run.state
 	pgerror.Raise(r.run.visitAllRows(r.countStoredRow))
 	var added exec.RowStore

@@ -39,6 +39,14 @@ func CanEvaluateInAdvance(expression Expr) bool {
 	return IsStatementConstant(expression) && GetEffects(expression) == 0
 }
 
+// CanEvaluateForEstimate is CanEvaluateInAdvance, but also accepts routines that use no table. Only their notices are observable.
+func CanEvaluateForEstimate(expression Expr) bool {
+	return IsStatementConstant(expression) && !Contains(expression, func(e Expr) bool {
+		call, isCall := e.(*Call)
+		return GetOwnEffects(e) != 0 && !(isCall && call.Function.UsesNoTable)
+	})
+}
+
 // NeedsPlan reports whether only the operator that was planned for expression may evaluate it.
 func NeedsPlan(expression Expr) bool {
 	return GetEffects(expression).HasAny(builtin.Varies) || Contains(expression, isSubquery)

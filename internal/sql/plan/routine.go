@@ -28,6 +28,8 @@ type RoutineLinker interface {
 	) (exec.TriggerFunction, builtin.Effects)
 	// MayUseTables is false only if no call of routine can read or write a table in environment.
 	MayUseTables(environment *Environment, routine *schema.Routine) bool
+	// MayCall is false only if the types in the body of caller select other overloads than callee. It ignores dynamic statements.
+	MayCall(environment *Environment, caller, callee *schema.Routine) bool
 	// ValidateRoutine reports the errors in the body of routine that show without a call. bind may be nil.
 	ValidateRoutine(environment *Environment, routine *schema.Routine, bind StatementBinder) error
 }
@@ -267,6 +269,10 @@ func (s *Scope) bindRoutineCall(call *pg_query.FuncCall, c *routineCandidate, gi
 	}
 	function.Columns = []types.Field{{Name: columnName, Type: function.Result}}
 	s.linkRoutine(routine, function)
+	isVariable := func(argument exec.Expr) bool { return !exec.IsStatementConstant(argument) }
+	if linker := s.Environment.Routines; linker != nil && function.Volatility != builtin.Volatile && !slices.ContainsFunc(arguments, isVariable) {
+		function.UsesNoTable = !linker.MayUseTables(s.Environment, routine)
+	}
 	return function, arguments
 }
 

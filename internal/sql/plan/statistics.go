@@ -52,7 +52,7 @@ func (e evaluator) evaluate(expression exec.Expr) (value types.Value, isKnown bo
 			return e.Parameters[leaf.Index], true
 		}
 	}
-	if e.Context == nil || !exec.CanEvaluateInAdvance(expression) {
+	if e.Context == nil || !exec.CanEvaluateForEstimate(expression) {
 		return types.Null, false
 	}
 	state := exec.NewState(e.Context, e.layout)
@@ -118,13 +118,15 @@ func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimat
 }
 
 func dependsOnArguments(expression exec.Expr) bool {
-	return expression != nil && !isConstant(expression) && exec.CanEvaluateInAdvance(expression)
+	return expression != nil && !isConstant(expression) && exec.CanEvaluateForEstimate(expression)
 }
 
 // estimateCount returns the value of a LIMIT or OFFSET, which is ifNull for NULL or nil.
 func (c *compiler) estimateCount(count exec.Expr, ifNull float64) float64 {
 	if count == nil {
 		return ifNull
+	} else if exec.MayCallRoutine(count) { // The estimate could recurse, since the query may be in that routine.
+		return listRowCount
 	}
 	return c.estimateForArguments(estimateKey{slot: -1, operands: [2]exec.Expr{count}}, func(e evaluator) float64 {
 		value, isKnown := e.evaluate(count)

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
@@ -224,9 +225,11 @@ func (a *activation) restartsStatements() bool {
 	return a.executor.Txn.Request.HasEndedTransaction && a.executor.CanEndTransaction()
 }
 
-func isProcedureCall(s *site) bool {
-	return s.statement.Node.GetCallStmt() != nil || s.statement.Node.GetDoStmt() != nil
+func isProcedureStatement(node *pg_query.Node) bool {
+	return node.GetCallStmt() != nil || node.GetDoStmt() != nil
 }
+
+func isProcedureCall(s *site) bool { return isProcedureStatement(s.statement.Node) }
 
 func (a *activation) runSite(s *site, visit rowVisitor) (result outcome) {
 	x := a.executor

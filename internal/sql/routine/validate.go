@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/executor"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/plpgsql"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -38,6 +39,14 @@ func (Linker) ValidateRoutine(environment *plan.Environment, routine *schema.Rou
 	return err
 }
 
+// compileQuery compiles query for the current types of the variables. bindsCalls is set while a StatementBinder runs.
+func (a *activation) compileQuery(environment *plan.Environment, query *plpgsql.Query, bindsCalls bool) *exec.Statement {
+	s, inner := a.bindVariables(query), *environment
+	inner.Source, inner.Variables = query.Source, s.statement.Variables
+	inner.HasBoundCalls = s.statement.HasBoundCalls && !bindsCalls
+	return pgerror.Must(plan.Compile(&inner, query.Node, slices.Clone(s.parameterTypes)))
+}
+
 func (p *program) validateStatements(environment *plan.Environment, bind plan.StatementBinder) {
 	catalog := environment.Catalog
 	a := &activation{program: p, variables: make([]variable, len(p.Variables)), sites: make([]site, len(p.Queries))}
@@ -50,12 +59,7 @@ func (p *program) validateStatements(environment *plan.Environment, bind plan.St
 	}
 	final := &exec.Statement{}
 	for _, query := range p.Queries {
-		compile := func(environment *plan.Environment) {
-			s, inner := a.bindVariables(query), *environment
-			inner.Source, inner.Variables = query.Source, s.statement.Variables
-			inner.HasBoundCalls = s.statement.HasBoundCalls && bind == nil
-			final = pgerror.Must(plan.Compile(&inner, query.Node, slices.Clone(s.parameterTypes)))
-		}
+		compile := func(environment *plan.Environment) { final = a.compileQuery(environment, query, bind != nil) }
 		if final = new(exec.Statement); bind != nil {
 			bind(query.Node, compile)
 		} else if executor.IsPlanned(query.Node) {

@@ -50,7 +50,8 @@ func (r *Resolver) ListSearchedNamespaces() []*Namespace {
 			name = user.Name
 		}
 		namespace := r.FindNamespace(name)
-		if namespace != nil && !r.IsOfOtherSession(namespace) && r.Catalog.HasPrivilege(r.User, namespace, Usage) {
+		if namespace != nil && !slices.Contains(namespaces, namespace) && !r.IsOfOtherSession(namespace) &&
+			r.Catalog.HasPrivilege(r.User, namespace, Usage) {
 			namespaces = append(namespaces, namespace)
 		}
 	}

@@ -77,8 +77,9 @@ func (r *Routine) GetDefinition() *Routine {
 
 // ListEvaluationDependencies returns the routines and text search configurations that expressions over the row of
 // relation may use, at any depth. The names in a quoted body are resolved only at run time, so those are estimated.
-func (c *Catalog) ListEvaluationDependencies(relation *Table, expressions ...string) []OID {
-	s := dependencySearch{Catalog: c, database: c.GetNamespace(relation.Namespace).Database}
+// mayCall, unless nil, can rule out a callee that the name and the number of arguments admit.
+func (c *Catalog) ListEvaluationDependencies(relation *Table, mayCall func(caller, callee *Routine) bool, expressions ...string) []OID {
+	s := dependencySearch{Catalog: c, mayCall: mayCall, database: c.GetNamespace(relation.Namespace).Database}
 	for _, text := range expressions {
 		s.visitStoredText(text)
 	}
@@ -106,6 +107,7 @@ type dependencySearch struct {
 	*Catalog
 	database OID
 	found    []OID
+	mayCall  func(caller, callee *Routine) bool
 	// hasExecute is set once a visited body has EXECUTE.
 	hasExecute bool
 }
@@ -153,7 +155,7 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 			s.addMatches(caller, qualifier, func(namespace OID) (oids []OID) {
 				for _, routine := range s.overloads[qualifiedName{namespace, token.Name}] {
 					// A literal may hold only a part of the arguments.
-					if isLiteral || routine.acceptsArgumentCount(countArguments(tokens[i+2:])) {
+					if isLiteral || routine.acceptsArgumentCount(countArguments(tokens[i+2:])) && !s.isRuledOut(caller, routine) {
 						oids = append(oids, routine.OID)
 					}
 				}
@@ -168,6 +170,11 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 			})
 		}
 	}
+}
+
+func (s *dependencySearch) isRuledOut(caller, callee *Routine) bool {
+	isOverloaded := len(s.overloads[qualifiedName{callee.Namespace, callee.Name}]) > 1
+	return s.mayCall != nil && isOverloaded && !s.mayCall(caller, callee)
 }
 
 // countArguments takes the tokens that follow the opening parenthesis of a call.

@@ -49,6 +49,30 @@ COMMIT
 SELECT id FROM users WHERE normalize_address(email) = 'ANN'
 --> 1
 
+-- The types of its arguments select the overload that a quoted body calls, if they are the same in every call.
+CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE FUNCTION fold(jsonb) RETURNS text IMMUTABLE RETURN 'j';
+  CREATE FUNCTION fold(int) RETURNS text IMMUTABLE RETURN 'i'; CREATE FUNCTION fold(date) RETURNS text IMMUTABLE RETURN 'd';
+  CREATE FUNCTION fold_text(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold($1)';
+  CREATE FUNCTION fold_length(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'DECLARE n int := length($1); BEGIN RETURN fold(n); END';
+  CREATE FUNCTION fold_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold($1)'
+--> CREATE FUNCTION
+CREATE INDEX by_folded_email ON users (fold_text(email), fold_length(email))
+--> CREATE INDEX
+DROP FUNCTION fold(jsonb)
+--> DROP FUNCTION
+DROP FUNCTION fold(text)
+--> ERROR 2BP01: cannot alter function fold(text) because index by_folded_email depends on it
+ALTER FUNCTION fold(int) STRICT
+--> ERROR 2BP01: cannot alter function fold(integer) because index by_folded_email depends on it
+DROP INDEX by_folded_email
+--> DROP INDEX
+CREATE INDEX by_folded_email ON users (fold_any(email))
+--> CREATE INDEX
+ALTER FUNCTION fold(text) STRICT
+--> ERROR 2BP01: cannot alter function fold(text) because index by_folded_email depends on it
+DROP INDEX by_folded_email
+--> DROP INDEX
+
 -- A call denotes only the overloads for its number of arguments. A literal is a statement only if some body has EXECUTE.
 CREATE FUNCTION clean(text, int DEFAULT 0) RETURNS text IMMUTABLE RETURN $1;
   CREATE FUNCTION clean(jsonb, int, int) RETURNS int RETURN 1; CREATE FUNCTION clean() RETURNS int RETURN 1;
