@@ -77,12 +77,15 @@ func (c *Clock) GetSpread() (spread Spread) {
 	return spread
 }
 
-// IsReference reports whether a bound comes from peer, which should then be measured frequently.
-func (c *Clock) IsReference(peer uint32) bool {
+// ListReferences returns the peers from which the bounds come, which should be measured frequently.
+func (c *Clock) ListReferences() (peers []uint32) {
 	bounds, now := c.bounds.Load(), time.Since(c.start)
-	return slices.ContainsFunc([]reference{bounds.slowest, bounds.fastest}, func(r reference) bool {
-		return r.peer == peer && r.isValid(now)
-	})
+	for _, r := range []reference{bounds.slowest, bounds.fastest} {
+		if r.isValid(now) && !slices.Contains(peers, r.peer) {
+			peers = append(peers, r.peer)
+		}
+	}
+	return peers
 }
 
 // RequestTightBounds asks for frequent measurements of the reference peers. A bound loosens by a fifth

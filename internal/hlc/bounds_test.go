@@ -2,6 +2,7 @@ package hlc
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,7 +67,7 @@ func TestS2BoundsEndWithTheirReadings(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				clock := NewClock(maxOffset)
 				runHeartbeatRound(clock, []peerClock{slowNeighbour, fastNeighbour, neighbour})
-				if !clock.IsReference(0) || !clock.IsReference(1) || clock.IsReference(2) {
+				if !slices.Equal(slices.Sorted(slices.Values(clock.ListReferences())), []uint32{0, 1}) {
 					t.Error("the references are not peers 0 and 1")
 				}
 				invalidate(clock)

@@ -296,6 +296,13 @@ func (c *Clock) SetQuorumCheck(hasQuorum func(peers []uint32) bool) {
 	c.hasQuorum = hasQuorum
 }
 
+// AwaitsQuorum reports whether the clock has yet to be compared with a quorum, all within the lifetime of a sample.
+func (c *Clock) AwaitsQuorum() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isProvisional || c.isBehindQuorum.Load()
+}
+
 // lacksQuorumForStepLocked reports whether base is a step forward by more than E that too few peers can confirm.
 // No HLC returns from such a step, so a partitioned minority would stay ahead of the cluster.
 func (c *Clock) lacksQuorumForStepLocked(base Timestamp) bool {

@@ -34,7 +34,7 @@ type connection struct {
 	remote      clusterid.NodeID            // zero if anonymous
 	peer        *peer                       // nil unless this node dialed a member
 	slot        *atomic.Pointer[connection] // where peer holds this connection until it closes
-	isPaced     bool                        // the frames of its class may wait for others
+	class       Class
 	established atomic.Bool
 	traffic     *trafficCounters
 	done        chan struct{} // closed when the reader has delivered its last frame
@@ -43,7 +43,11 @@ type connection struct {
 	// receivedCallID is the id of the latest request. It belongs to the reader.
 	receivedCallID uint64
 	reads          activityCounter
-	hasWritten     atomic.Bool // since the last checkActivity
+	hasWritten     atomic.Bool // since the last check
+	// needsKeepalive is set if, since the last check, an accepted connection has had a frame that gets no receipt.
+	needsKeepalive   atomic.Bool
+	isInPartialFrame atomic.Bool // the reader waits for the rest of a payload
+	isActive         atomic.Bool // it is in Transport.active, or is about to be visited
 	// Calls through oldCallID were sent at least two keepalive intervals ago.
 	oldCallID atomic.Uint64
 	keepaliveState
@@ -69,6 +73,17 @@ func (t *Transport) newConnection(remote clusterid.NodeID) *connection {
 	return c
 }
 
+func (c *connection) isInLocalRegion() bool {
+	t := c.transport
+	return t.config.GetRegion(c.remote) == t.config.GetRegion(t.identity.Load().node)
+}
+
+func (c *connection) isClosed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err != nil
+}
+
 func (c *connection) countCalls() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -89,7 +104,7 @@ func (c *connection) attach(s *stream) {
 
 func (c *connection) sendMessage(method Method, payload []byte) {
 	c.mutex.Lock()
-	if c.appendFrameLocked(header{kind: kindMessage, method: method}, payload) != nil {
+	if c.appendFrameLocked(header{kind: kindMessage, method: method, callID: c.takeReceipt(method)}, payload) != nil {
 		c.mutex.Unlock()
 		return
 	}
@@ -110,13 +125,13 @@ func (c *connection) scheduleFlushAndUnlock() {
 }
 
 func (c *connection) tryDeferFlush() bool {
-	if !c.isPaced {
-		return false
+	if c.class.isPaced() {
+		return c.transport.pacer.deferToNextTick(c.deferredFlush) || eventloop.DeferToEndOfTurn(c.deferredFlush)
 	}
-	if c.transport.pacer.deferToNextTick(c.deferredFlush) {
-		return true
-	}
-	return eventloop.DeferToEndOfTurn(c.deferredFlush)
+	// The periodic frames of all layers share a turn. On a saturated node a heartbeat must not add to the queueing
+	// delay that it measures.
+	isPeriodic := c.class == Control && c.peer != nil
+	return isPeriodic && c.transport.config.Scheduler.HasIdleTime() && eventloop.DeferToEndOfTurn(c.deferredFlush)
 }
 
 func (c *connection) flushDeferred() {
@@ -221,6 +236,7 @@ func (c *connection) writePendingLocked() (backlogged bool) {
 	c.traffic.sentBytes.Add(uint64(len(buffer)))
 	c.traffic.writeCount.Add(1)
 	setFlag(&c.hasWritten)
+	c.markActive()
 	backlogged = c.stream.write(buffer)
 	c.mutex.Lock()
 	if cap(buffer) <= maxRetainedBufferBytes {

@@ -22,7 +22,7 @@ type header struct {
 	payloadBytes uint32
 	kind         frameKind
 	method       Method
-	callID       uint64
+	callID       uint64 // for kindMessage, a receipt
 	timestamp    hlc.Timestamp
 }
 

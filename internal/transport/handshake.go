@@ -188,7 +188,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	}
 	s.cluster, s.peerVersions = helloMessage.Cluster, helloMessage.Versions
 	c := t.newConnection(helloMessage.From)
-	c.isPaced = helloMessage.Class.isPaced()
+	c.class = helloMessage.Class
 	c.attach(s)
 	if helloMessage.From != 0 && !helloMessage.Class.isStriped() {
 		t.replaceOrderedInput(orderedInput{c, helloMessage})

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,6 +29,9 @@ const (
 	distantHeartbeatInterval = 3 * tickInterval
 	unusedHeartbeatInterval  = 5 * time.Second
 	maxRedialInterval        = time.Second
+	// The time between the receipts for a stream of one-way messages, for which each postpones a heartbeat.
+	nearbyReceiptInterval  = tickInterval
+	distantReceiptInterval = keepaliveInterval
 
 	// The time from an unanswered heartbeat until the peer is unreachable. A distant peer also gets
 	// retransmissionRoundTrips, which covers a lost heartbeat followed by a lost reply.
@@ -36,8 +40,8 @@ const (
 	retransmissionRoundTrips = 4
 	firstContactTimeout      = 1500 * time.Millisecond
 
-	// offsetInterval is the time between clock measurements of a peer whose replies make heartbeats
-	// unnecessary.
+	// offsetInterval is the time between clock measurements of a nearby peer whose replies or receipts make heartbeats
+	// unnecessary. A distant one, whose measurements are imprecise, gets maxOffsetInterval.
 	offsetInterval = time.Second
 	// A node that uses more than maxCloselyMonitoredCount peers uses most of them only now and then. It
 	// sends those that have replied since their last use about one heartbeat per sharedHeartbeatInterval
@@ -51,6 +55,9 @@ const (
 	tightBoundsDuration = 3 * time.Second
 	// unusedAfter is the time without use after which a peer is monitored only loosely.
 	unusedAfter = 10 * time.Second
+	// The unused peers share one heartbeat per tick, and one more for each usedPeersPerUnusedHeartbeat peers in use.
+	// A clock sample lasts 100 ticks, so theirs can still outvote those of the peers in use (S2).
+	usedPeersPerUnusedHeartbeat = 50
 	// validationPollInterval is how often ValidateClock checks the clock.
 	validationPollInterval = 10 * time.Millisecond
 )
@@ -62,11 +69,14 @@ const MaxFailureDetectionTime = 2 * time.Second
 // tick, not with the clock, so time during which this process did not run counts against no peer.
 type failureDetector struct {
 	sinceUse       time.Duration
-	sinceHeartbeat time.Duration
-	sinceTraffic   time.Duration // since the last reply to anything but a heartbeat
-	awaitsReply    bool          // the peer was used after the tick of its last reply
-	waiting        bool          // a heartbeat was sent after the last reply
-	waitTime       time.Duration // since the first such heartbeat
+	sinceHeartbeat time.Duration // or since the last answered probe
+	sinceReceipt   time.Duration
+	// receiptAge is zero or one tick: the part of the timeout that had passed when a tick found the last receipt.
+	receiptAge   time.Duration
+	sinceTraffic time.Duration // since the last reply to anything but a heartbeat
+	awaitsReply  bool          // the peer was used after the tick of its last reply
+	waiting      bool          // a heartbeat was sent after the last reply
+	waitTime     time.Duration // since the first such heartbeat
 }
 
 type heartbeatReply struct {
@@ -136,19 +146,8 @@ func (t *Transport) runHeartbeats() {
 			t.config.Logger.Warn("not serving until peers confirm the clock", "error", clock.Check())
 		}
 		wasTrusted = trusted
-		previousUsedCount := usedCount
-		usedCount = 0
-		for _, p := range *t.peers.Load() {
-			p.detectFailure()
-			p.maintainRoute()
-			if p.detector.sinceUse < unusedAfter {
-				usedCount++
-			}
-			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) ||
-				clock.IsReference(uint32(p.node)) {
-				p.sendHeartbeat()
-			}
-		}
+		usedCount = t.monitorPeers(trusted, usedCount)
+		t.checkConnections()
 		t.updateSlowness()
 		if clock.TakeTightBoundsRequest() {
 			tightBoundsUntil = time.Now().Add(tightBoundsDuration)
@@ -159,11 +158,41 @@ func (t *Transport) runHeartbeats() {
 	}
 }
 
+// monitorPeers runs once per tick, and returns the number of peers in use.
+func (t *Transport) monitorPeers(isClockTrusted bool, previousUsedCount int) (usedCount int) {
+	var dueUnusedPeers []*peer
+	references, awaitsQuorum := t.config.Clock.ListReferences(), t.config.Clock.AwaitsQuorum()
+	for _, p := range *t.peers.Load() {
+		p.detectFailure()
+		p.maintainRoute()
+		d := &p.detector
+		if d.sinceUse < unusedAfter {
+			usedCount++
+		}
+		isUnmeasuredReference := d.sinceHeartbeat > 0 && slices.Contains(references, uint32(p.node))
+		switch {
+		case takeFlag(&p.offsetSuspect) || !isClockTrusted || isUnmeasuredReference:
+			p.sendHeartbeat()
+		case !p.isHeartbeatDue(previousUsedCount):
+		case d.sinceUse >= unusedAfter && !p.unreachable.Load() && !awaitsQuorum:
+			dueUnusedPeers = append(dueUnusedPeers, p)
+		default:
+			p.sendHeartbeat()
+		}
+	}
+	for range min(1+usedCount/usedPeersPerUnusedHeartbeat, len(dueUnusedPeers)) {
+		slices.MaxFunc(dueUnusedPeers, func(a, b *peer) int {
+			return cmp.Compare(a.detector.sinceHeartbeat, b.detector.sinceHeartbeat)
+		}).sendHeartbeat()
+	}
+	return usedCount
+}
+
 // measureReferences measures the nearby peers that bound the clock, until the next tick.
 func (t *Transport) measureReferences() {
 	var references []*peer
-	for _, p := range *t.peers.Load() {
-		if !p.isDistant() && !p.unreachable.Load() && t.config.Clock.IsReference(uint32(p.node)) {
+	for _, node := range t.config.Clock.ListReferences() {
+		if p := t.getPeer(clusterid.NodeID(node)); !p.isDistant() && !p.unreachable.Load() {
 			references = append(references, p)
 		}
 	}
@@ -191,13 +220,25 @@ func (p *peer) detectFailure() {
 	d.sinceUse += tickInterval
 	d.sinceHeartbeat += tickInterval
 	d.sinceTraffic += tickInterval
-	if p.used.Swap(false) {
+	d.sinceReceipt += tickInterval
+	if receivedAt := p.receipts.receivedAt.Load(); receivedAt != 0 {
+		p.receipts.receivedAt.CompareAndSwap(receivedAt, 0)
+		d.sinceReceipt, d.receiptAge = 0, 0
+		// A distant peer holds its receipts back for a tick on average.
+		if p.isDistant() || p.transport.readMonotonicClock()-time.Duration(receivedAt) > tickInterval/2 {
+			d.receiptAge = tickInterval
+		}
+	}
+	if takeFlag(&p.answeredProbe) {
+		d.sinceHeartbeat = 0
+	}
+	if takeFlag(&p.used) {
 		d.sinceUse, d.awaitsReply = 0, true
 	}
-	if p.answeredCall.Swap(false) {
+	if takeFlag(&p.answeredCall) {
 		d.sinceTraffic = 0
 	}
-	hasReplied, hasRepliedThroughRelay := p.replied.Swap(false), p.repliedThroughRelay.Swap(false)
+	hasReplied, hasRepliedThroughRelay := takeFlag(&p.replied), takeFlag(&p.repliedThroughRelay)
 	if hasReplied || hasRepliedThroughRelay {
 		p.sinceReply.Store(int64(2 * tickInterval)) // the past tick and the next
 	} else {
@@ -223,30 +264,40 @@ func (p *peer) getTimeout() time.Duration {
 	return nearbyTimeout
 }
 
+func (p *peer) getIntervals() (heartbeatInterval, receiptInterval time.Duration) {
+	if p.isDistant() {
+		return distantHeartbeatInterval, distantReceiptInterval
+	}
+	return nearbyHeartbeatInterval, nearbyReceiptInterval
+}
+
 func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 	d := &p.detector
-	interval := nearbyHeartbeatInterval
+	interval, receiptInterval := p.getIntervals()
+	measurementInterval := min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval), maxOffsetInterval)
+	if p.isDistant() {
+		measurementInterval = maxOffsetInterval
+	}
 	if d.sinceUse >= unusedAfter {
 		interval = unusedHeartbeatInterval
-	} else if p.isDistant() {
-		interval = distantHeartbeatInterval
 	}
 	if p.unreachable.Load() {
 		// Callers avoid an unreachable peer, so disuse must not delay noticing its return.
-		interval = min(interval, maxRedialInterval)
+		return d.sinceHeartbeat >= min(interval, maxRedialInterval)
 	}
-	if d.sinceHeartbeat < interval {
+	switch {
+	case d.sinceHeartbeat < interval:
 		return false
-	}
-	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval),
-		maxOffsetInterval) {
+	case d.sinceHeartbeat >= measurementInterval, p.isDistant() && p.hasRoundTripRisen.Load():
+		return true
+	case d.sinceTraffic < interval:
+		return false
+	case d.waiting:
+		return true
+	case d.sinceReceipt >= receiptInterval && (usedPeerCount <= maxCloselyMonitoredCount || d.awaitsReply):
 		return true
 	}
-	if d.sinceTraffic < interval {
-		return false
-	}
-	isAwaited := d.awaitsReply || d.waiting
-	return usedPeerCount <= maxCloselyMonitoredCount || isAwaited || p.unreachable.Load() || p.hasOutstandingCall()
+	return p.hasOutstandingCall() // A receipt may be older than the call.
 }
 
 func (p *peer) hasOutstandingCall() bool {
@@ -262,7 +313,13 @@ func (p *peer) hasOutstandingCall() bool {
 
 // sendHeartbeat also redials an unreachable peer.
 func (p *peer) sendHeartbeat() {
-	p.detector.sinceHeartbeat, p.detector.waiting = 0, true
+	d := &p.detector
+	// The time by which only a receipt has postponed this heartbeat does not postpone its timeout.
+	if interval, receiptInterval := p.getIntervals(); !d.waiting && d.sinceReceipt == receiptInterval &&
+		min(d.sinceHeartbeat, d.sinceTraffic) > interval {
+		d.waitTime = d.receiptAge
+	}
+	d.sinceHeartbeat, d.waiting = 0, true
 	p.measureClock()
 }
 
@@ -273,23 +330,29 @@ func (p *peer) measureClock() {
 	}
 	sent := time.Now()
 	c.sendRequest(methodHeartbeat, nil, func(payload []byte, err error) {
-		var reply heartbeatReply
-		var trailer heartbeatTrailer
-		if err == nil {
-			payload, err = codec.DecodePrefix(payload, &reply)
+		if err == nil && p.recordReply(sent, payload) != nil {
+			p.markReachable()
 		}
-		if err != nil || len(payload) > 0 && codec.Decode(payload, &trailer) != nil {
-			return
-		}
-		received := time.Now()
-		p.markReachable()
-		p.recordReply(received.Sub(sent), &reply)
-		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
-			hlc.Measurement{
-				Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread,
-				IsQuorumVerified: reply.IsQuorumVerified, IsConfirmed: trailer.IsConfirmed,
-			})
 	})
+}
+
+// recordReply takes the reply to a heartbeat or a probe. It returns nil if payload is malformed.
+func (p *peer) recordReply(sent time.Time, payload []byte) *heartbeatReply {
+	received := time.Now()
+	var reply heartbeatReply
+	var trailer heartbeatTrailer
+	payload, err := codec.DecodePrefix(payload, &reply)
+	if err != nil || len(payload) > 0 && codec.Decode(payload, &trailer) != nil {
+		return nil
+	}
+	p.reportedQuality.Store(&reply.Quality)
+	p.isSlow.Store(reply.IsSlow)
+	p.recordRoundTrip(received.Sub(sent))
+	p.transport.config.Clock.RecordMeasurement(uint32(p.node), hlc.Measurement{
+		Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread,
+		IsQuorumVerified: reply.IsQuorumVerified, IsConfirmed: trailer.IsConfirmed,
+	})
+	return &reply
 }
 
 func (t *Transport) handleHeartbeat(request Request) {

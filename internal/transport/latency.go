@@ -142,19 +142,15 @@ func (t *Transport) measureLink(node clusterid.NodeID) linkQuality {
 	p, sentAt, w := t.usePeer(node), time.Now(), t.waiters.Get().(*waiter)
 	c, callID := p.startDirectCall(Control, methodProbe, nil, w.complete)
 	payload, err := t.waitForReply(t.ctx, w, c, callID)
-	var reply heartbeatReply
-	if err != nil || codec.Decode(payload, &reply) != nil {
+	if err != nil {
 		return linkQuality{}
 	}
-	roundTrip := max(time.Since(sentAt), 1)
-	p.recordReply(roundTrip, &reply)
+	roundTrip, reply := max(time.Since(sentAt), 1), p.recordReply(sentAt, payload)
+	if reply == nil {
+		return linkQuality{}
+	}
+	setFlag(&p.answeredProbe)
 	return linkQuality{roundTrip, max(c.traffic.loss.getRate(), reply.LossToCaller)}
-}
-
-func (p *peer) recordReply(roundTrip time.Duration, reply *heartbeatReply) {
-	p.reportedQuality.Store(&reply.Quality)
-	p.isSlow.Store(reply.IsSlow)
-	p.recordRoundTrip(roundTrip)
 }
 
 // getQuality returns the lowest latency and the lowest loss of the links to the neighbours.

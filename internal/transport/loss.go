@@ -23,7 +23,7 @@ const (
 // lossEstimator estimates the recent loss of what this node sends to one peer in its region.
 type lossEstimator struct {
 	rate atomic.Uint32
-	// These belong to the goroutine of runKeepalives.
+	// These belong to the heartbeat goroutine.
 	sentCount, retransmittedCount float64
 }
 
@@ -43,12 +43,10 @@ func (e *lossEstimator) endSample() {
 }
 
 // sampleLoss runs once per keepalive interval, before the connections' hasWritten is cleared.
-func (t *Transport) sampleLoss() {
-	localRegion := t.config.GetRegion(t.identity.Load().node)
+func sampleLoss(connections []*connection) {
 	estimators := map[*lossEstimator]bool{}
-	for key := range t.openConnections.Range {
-		c := key.(*connection)
-		if c.hasWritten.Load() && t.config.GetRegion(c.remote) == localRegion {
+	for _, c := range connections {
+		if c.hasWritten.Load() && c.isInLocalRegion() {
 			c.traffic.loss.addCounts(c.stream.socket.TakeSegmentCounts())
 			estimators[&c.traffic.loss] = true
 		}

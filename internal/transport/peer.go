@@ -39,10 +39,13 @@ type peer struct {
 	transport        *Transport
 	node             clusterid.NodeID
 	unreachableError error
+	receipts         *receiptState
 	connections      [classCount][maxBulkStripeCount]atomic.Pointer[connection]
 	nextStripe       atomic.Uint32
 	unreachable      atomic.Bool // on the direct link
 	roundTrip        atomic.Int64
+	// hasRoundTripRisen is set while the latest measurement is far above roundTrip.
+	hasRoundTripRisen atomic.Bool
 	// sinceReply bounds the time since the last reply. It advances with the heartbeat ticks.
 	sinceReply atomic.Int64
 
@@ -50,6 +53,7 @@ type peer struct {
 	used          atomic.Bool
 	replied       atomic.Bool // a reply proves that both directions work; a request does not
 	answeredCall  atomic.Bool // replied to anything but a heartbeat
+	answeredProbe atomic.Bool // which has measured its clock
 	offsetSuspect atomic.Bool // sent a timestamp more than E ahead
 	detector      failureDetector
 
@@ -73,6 +77,9 @@ func setFlag(flag *atomic.Bool) {
 	}
 }
 
+// takeFlag clears flag, and avoids the write when it is already clear.
+func takeFlag(flag *atomic.Bool) (wasSet bool) { return flag.Load() && flag.Swap(false) }
+
 // usePeer returns the peer of node, and keeps it under close monitoring.
 func (t *Transport) usePeer(node clusterid.NodeID) *peer {
 	p := t.getPeer(node)
@@ -90,11 +97,12 @@ func (t *Transport) getPeer(node clusterid.NodeID) *peer {
 }
 
 func (t *Transport) addPeer(node clusterid.NodeID) *peer {
+	receipts := &t.getTrafficCounters(node).receipts
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peers := maps.Clone(*t.peers.Load())
 	if peers[node] == nil {
-		peers[node] = &peer{transport: t, node: node,
+		peers[node] = &peer{transport: t, node: node, receipts: receipts,
 			unreachableError: markNotSent(fmt.Errorf("node %d is unreachable", node))}
 		t.peers.Store(&peers)
 	}
@@ -157,7 +165,7 @@ func (p *peer) getConnection(class Class, stripe uint32) *connection {
 			return c
 		}
 		c := p.transport.newConnection(p.node)
-		c.peer, c.slot, c.isPaced = p, slot, class.isPaced()
+		c.peer, c.slot, c.class = p, slot, class
 		if slot.CompareAndSwap(nil, c) {
 			helloMessage := hello{To: p.node, Class: class, Sequence: p.transport.dialCount.Add(1)}
 			if !p.transport.spawn(func() { p.runConnection(c, helloMessage) }) {
@@ -254,4 +262,5 @@ func (p *peer) recordRoundTrip(roundTrip time.Duration) {
 		p.transport.pacer.recordQueueDelay(roundTrip-p.shortestRoundTrip, p.transport.config.Scheduler.HasIdleTime())
 	}
 	p.roundTrip.Store(int64(slices.Min(p.roundTrips[:min(p.roundTripCount, roundTripWindow)])))
+	p.hasRoundTripRisen.Store(roundTrip > p.getRoundTrip()*5/4+distantRoundTrip)
 }

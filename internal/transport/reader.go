@@ -24,7 +24,7 @@ func (c *connection) readFrames() {
 		defer c.transport.openConnections.Delete(c)
 		c.closeIfForeign() // SetIdentity or RequireVersion may have run since the handshake.
 	}
-	c.reads.reader = c.stream
+	c.reads.connection, c.reads.reader = c, c.stream
 	c.transport.config.Scheduler.RunTask(c.deliverFrames)
 }
 
@@ -52,6 +52,7 @@ func (c *connection) deliverFrames() {
 			return
 		}
 		c.traffic.receivedBytes.Add(uint64(headerBytes + len(payload)))
+		c.recordFrame(h)
 		hasNext := hasBufferedFrame(reader)
 		if hasNext && !corked && h.kind == kindRequest {
 			corked = true
@@ -85,6 +86,8 @@ func (c *connection) readFrame(reader *bufio.Reader) (header, []byte, error) {
 	}
 	_, _ = reader.Discard(headerBytes) // These bytes are buffered.
 	payload := make([]byte, h.payloadBytes)
+	c.isInPartialFrame.Store(true)
+	defer c.isInPartialFrame.Store(false)
 	_, err = io.ReadFull(reader, payload)
 	return h, payload, err
 }

@@ -120,10 +120,13 @@ type Transport struct {
 	loopback        loopbackQueue
 	latency         latencyMonitor
 	openConnections sync.Map // the established connections between members, as keys
+	active          activeConnections
+	tickCount       atomic.Uint64 // of the heartbeat goroutine
 
 	// enforcedVersion follows requiredVersion once no connection to an older peer is open.
 	requiredVersion, enforcedVersion atomic.Uint32
 
+	startTime   time.Time
 	incarnation uint64
 	dialCount   atomic.Uint64
 
@@ -156,6 +159,7 @@ func New(config Config) *Transport {
 	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
 	t := &Transport{
 		config:        config,
+		startTime:     time.Now(),
 		incarnation:   rand.Uint64(),
 		orderedInputs: make(map[orderedInputKey]orderedInput),
 		traffic:       make(map[clusterid.NodeID]*trafficCounters),
@@ -169,7 +173,6 @@ func New(config Config) *Transport {
 	t.Handle(methodRelay, t.handleRelay)
 	t.Handle(methodRelayed, t.handleRelayed)
 	t.spawn(func() { config.Scheduler.RunTask(t.runHeartbeats) })
-	t.spawn(func() { config.Scheduler.RunTask(t.runKeepalives) })
 	for i := range t.latency.neighbours {
 		probe := func() { t.probeNeighbour(&t.latency.neighbours[i]) }
 		t.spawn(func() { config.Scheduler.RunTask(probe) })
@@ -250,6 +253,8 @@ func (t *Transport) spawn(task func()) bool {
 	return true
 }
 
+func (t *Transport) readMonotonicClock() time.Duration { return time.Since(t.startTime) }
+
 func (t *Transport) isSelf(node clusterid.NodeID) bool { return node == t.identity.Load().node }
 
 // IsReachable reports whether node answers, directly or through a relay. A node is presumed reachable
@@ -311,6 +316,7 @@ func (t *Transport) GetTimeSinceReply(node clusterid.NodeID) time.Duration {
 type trafficCounters struct {
 	sentBytes, receivedBytes, writeCount atomic.Uint64
 	loss                                 lossEstimator
+	receipts                             receiptState
 }
 
 func (t *Transport) getTrafficCounters(node clusterid.NodeID) *trafficCounters {

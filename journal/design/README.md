@@ -59,6 +59,7 @@
 | [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
 | [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
 | [Failed links and dead connections](relays.md) | Routing through a third node |
+| [Monitoring peers by their traffic](receipts.md) | Fewer heartbeats, keepalives and timers per peer |
 | [Placing witnesses and standbys](witness-placement.md) | Who decides, when a new group counts, and how a stuck standby is replaced |
 | [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |
 | [Moving a span between groups](range-moves.md) | Moves under load that survive any crash |

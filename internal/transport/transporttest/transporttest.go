@@ -2,10 +2,12 @@
 package transporttest
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/memnet"
@@ -36,6 +38,7 @@ func StartWithConfig(
 	}
 	config.Network, config.Resolve = host, GetAddress
 	endpoint := transport.New(config)
+	endpoint.RequireVersion(cmp.Or(config.Versions, clusterversion.Supported).Latest)
 	endpoint.SetIdentity("test", node)
 	endpoint.Serve(listener)
 	t.Cleanup(endpoint.Close)
