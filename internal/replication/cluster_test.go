@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
@@ -90,6 +91,7 @@ func newCluster(t testing.TB, seed uint64, regionSizes []int) *cluster {
 		topology: &topology.Topology{Nodes: map[clusterid.NodeID]*topology.Node{}, Groups: map[clusterid.GroupID]*topology.Group{}},
 		nodes:    map[clusterid.NodeID]*testNode{}, histories: map[clusterid.GroupID]*history{},
 	}
+	c.activateVersion(clusterversion.Supported.Latest)
 	for i, size := range regionSizes {
 		c.topology.Regions = append(c.topology.Regions, string(rune('a'+i)))
 		for range size {
@@ -103,6 +105,13 @@ func newCluster(t testing.TB, seed uint64, regionSizes []int) *cluster {
 		}
 	}
 	return c
+}
+
+// activateVersion takes effect with the next publishPlacement.
+func (c *cluster) activateVersion(version clusterversion.Version) {
+	record := c.topology.EditClusterVersion()
+	record.Active = version
+	c.topology = c.topology.Merge(record)
 }
 
 func (c *cluster) close() {
@@ -277,7 +286,8 @@ func (c *cluster) moveGroup(id clusterid.GroupID, voters []clusterid.NodeID, rea
 }
 
 func (c *cluster) publishPlacement(placement *topology.Group) {
-	c.topology = &topology.Topology{Regions: c.topology.Regions, Nodes: c.topology.Nodes, Groups: maps.Clone(c.topology.Groups)}
+	next := *c.topology
+	c.topology, next.Groups = &next, maps.Clone(next.Groups)
 	c.topology.Groups[placement.ID] = placement
 	for _, n := range c.nodes {
 		if n.manager != nil {

@@ -122,7 +122,7 @@ func (g *Group) NoteRead() {
 }
 
 // NoteExportWait records that commits wait for this group's export. For the next activityRetentionDuration its
-// leader then sends closed timestamps to the witnesses at writeCloseInterval, even without writes.
+// leader then sends closed timestamps to the primary witnesses at shipping.WitnessInterval, even without writes.
 func (g *Group) NoteExportWait() {
 	now := g.manager.readMonotonicClock()
 	if g.exportAwaitedUntil.Swap(int64(now+activityRetentionDuration)) <= int64(now) && g.HasLease() {
@@ -205,9 +205,7 @@ func (g *Group) handleTick(t tick) {
 		g.member.handleTick(t)
 	}
 	g.mustRejoin = g.mustRejoin && g.isListedAsVoter(g.manager.config.Node) && !g.isCompleteVoter()
-	g.publisher.ExpireSubscribers()
-	g.pacer.HandleTick()
-	g.maintainSources(t)
+	g.maintainShipping(t)
 	if g.isGlobal() && t.crosses(lagReportInterval) {
 		g.reportLag()
 		g.updateLead()

@@ -213,6 +213,9 @@ func (m *Manager) runTicker() {
 		for _, w := range m.witnesses {
 			w.handleTick(current)
 		}
+		if current.crosses(idleCloseInterval) {
+			m.witnessStore.ScheduleDeferredReports()
+		}
 		m.exchangeDiskChecks(current)
 		m.dispatchAndUnlock(applyInBackground)
 	})

@@ -46,6 +46,7 @@ const (
 	kindCopyStateRequest
 	kindCopyState
 	kindLeaseGrant
+	kindDeferredEntryBatch
 )
 
 var messageConstructors = [...]func() messageBody{
@@ -62,6 +63,8 @@ var messageConstructors = [...]func() messageBody{
 	kindCopyStateRequest: func() messageBody { return new(copyStateRequest) },
 	kindCopyState:        func() messageBody { return new(copyState) },
 	kindLeaseGrant:       func() messageBody { return new(leaseGrant) },
+
+	kindDeferredEntryBatch: func() messageBody { return &entryBatch{shipping.EntryBatch{IsDeferred: true}} },
 }
 
 type messageBody interface {
@@ -191,7 +194,12 @@ func (g *leaseGrant) Code(c *codec.Codec) {
 
 type entryBatch struct{ shipping.EntryBatch }
 
-func (*entryBatch) getKind() messageKind { return kindEntryBatch }
+func (b *entryBatch) getKind() messageKind {
+	if b.IsDeferred {
+		return kindDeferredEntryBatch
+	}
+	return kindEntryBatch
+}
 
 type subscription struct{ shipping.Subscription }
 

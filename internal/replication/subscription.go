@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport"
@@ -30,6 +32,7 @@ func (h *shippingHost) IsInLocalRegion(node clusterid.NodeID) bool {
 }
 
 func (h *shippingHost) SendEntryBatch(to clusterid.NodeID, group clusterid.GroupID, outgoing shipping.EntryBatch) {
+	outgoing.IsDeferred = outgoing.IsDeferred && h.manager.topology.IsVersionActive(clusterversion.Version6)
 	h.manager.send(to, logStream, group, &entryBatch{outgoing}, outgoing.GetDataSize())
 }
 
@@ -73,13 +76,17 @@ func (g *Group) getEntryBatchHeader() shipping.Header {
 	}
 }
 
-func (g *Group) getEntryBatchInterval(hasReaders, isWitness bool) time.Duration {
-	switch now := g.manager.now; {
-	case hasReaders && now < g.activeUntil && g.manager.config.IsBusy():
+func (g *Group) getEntryBatchInterval(to shipping.Recipient) time.Duration {
+	now := g.manager.now
+	isActive := now < g.activeUntil
+	switch {
+	case to.HasReaders && isActive && g.manager.config.IsBusy():
 		return busyReadCloseInterval
-	case hasReaders:
+	case to.HasReaders:
 		return readCloseInterval
-	case now < g.activeUntil || isWitness && int64(now) < g.exportAwaitedUntil.Load():
+	case to.IsPrimaryWitness && (isActive || int64(now) < g.exportAwaitedUntil.Load()):
+		return shipping.WitnessInterval
+	case isActive && (!g.placement.IsExportedTo(to.Node) || slices.Contains(g.placement.ReadReplicas, to.Node)):
 		return writeCloseInterval
 	}
 	return idleCloseInterval
@@ -121,7 +128,13 @@ func (g *Group) extendReadPeriod(duration time.Duration) {
 	}
 }
 
-func (g *Group) maintainSources(t tick) {
+// maintainShipping runs once per tick.
+func (g *Group) maintainShipping(t tick) {
+	g.publisher.ExpireSubscribers()
+	g.pacer.HandleTick()
+	if g.pacesEntryBatches() && t.crosses(heartbeatInterval) {
+		g.publisher.SetBackupWitnesses(g.chooseBackupWitnesses())
+	}
 	if g.wasRead.Swap(false) {
 		g.extendReadPeriod(activityRetentionDuration)
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -34,9 +35,7 @@ type groupWitness struct {
 	leader        clusterid.NodeID
 	leaderTerm    uint64
 	isFetching    bool
-	// nextSyncAt ends the period in which the entry batches for readers cause no sync.
-	nextSyncAt time.Duration
-	replies    map[clusterid.NodeID]copyState
+	replies       map[clusterid.NodeID]copyState
 }
 
 // reconcileWitness starts, updates or deletes the witness of a group, as the topology says.
@@ -194,21 +193,52 @@ func (w *groupWitness) handleEntryBatch(from clusterid.NodeID, incoming *shippin
 func (w *groupWitness) appendShipped(incoming *shipping.EntryBatch) (isAccepted bool) {
 	lastIndex := max(w.lastIndex, incoming.GetLastIndex())
 	w.pendingClosed.Push(incoming.Closed)
-	// The readers of this node's replica raise the rate of entry batches, but the frontier needs only writeCloseInterval.
-	now := w.manager.now
-	isDeferred := now < w.nextSyncAt && !w.isFetching && w.subscriber.HasReaders()
-	if !isDeferred {
-		w.nextSyncAt = now + writeCloseInterval - readCloseInterval/2
+	urgency := witness.Paced
+	if incoming.IsDeferred {
+		urgency = witness.Deferred
 	}
 	isAccepted = w.manager.witnessStore.Append(w.placement.ID, witness.Update{
 		PreviousIndex: incoming.PreviousIndex, Entries: incoming.Entries, LeaderTerm: w.leaderTerm,
 		Closed:        max(w.pendingClosed.PopThrough(lastIndex).Timestamp, incoming.EarlierClosed.Timestamp),
-		CommittedTerm: incoming.CommittedTerm, IsDeferred: isDeferred,
+		CommittedTerm: incoming.CommittedTerm, Urgency: urgency,
 	})
 	if isAccepted {
 		w.lastIndex = lastIndex
 	}
 	return isAccepted
+}
+
+// chooseBackupWitnesses returns, on a leader, the witnesses whose reports would arrive too late to advance the frontier.
+// The others are the nearest ones that cover the enforced number of regions, one more in case a packet is lost, and
+// those in the region of the global leader. journal/design/shipping-cost.md has the measurements.
+func (g *Group) chooseBackupWitnesses() (backups []clusterid.NodeID) {
+	m := g.manager
+	nodes := slices.DeleteFunc(g.publisher.ListCurrentWitnesses(), func(node clusterid.NodeID) bool {
+		return !slices.Contains(g.placement.Witnesses, node) || !m.config.Transport.IsReachable(node) ||
+			m.config.Transport.RoundTrip(node) == 0
+	})
+	slices.SortFunc(nodes, func(x, y clusterid.NodeID) int {
+		return cmp.Or(cmp.Compare(m.config.Transport.RoundTrip(x), m.config.Transport.RoundTrip(y)), cmp.Compare(x, y))
+	})
+	var globalLeaderRegion clusterid.RegionID
+	if global := m.groups[clusterid.GlobalGroup]; global != nil {
+		globalLeaderRegion = m.getRegion(global.Leader())
+	}
+	requiredCount := max(m.topology.GetExportPolicy(g.placement.Partition.Home).EnforcedLosses, 1)
+	coveredRegions, hasSpare := make([]clusterid.RegionID, 0, 4), false
+	for _, node := range nodes {
+		switch region := m.getRegion(node); {
+		case len(coveredRegions) < requiredCount:
+			if !slices.Contains(coveredRegions, region) {
+				coveredRegions = append(coveredRegions, region)
+			}
+		case !hasSpare:
+			hasSpare = true
+		case region != globalLeaderRegion:
+			backups = append(backups, node)
+		}
+	}
+	return backups
 }
 
 // listExportNodes returns the witnesses and standbys of a group, each once.

@@ -92,16 +92,20 @@ func (h *Host) selectCollectors(candidates []clusterid.NodeID) (collectors []clu
 }
 
 // sendToGlobalLeader sends acknowledgements on two paths: a write waits for the slowest holder, so
-// neither a lost packet nor a paused collector may delay them.
+// neither a lost packet nor a paused collector may delay them. The second path of a witness's report is the report of
+// another witness, unless both could depend on one collector.
 func (h *Host) sendToGlobalLeader(batch *leaderBatch) {
 	collectors := h.selectCollectors(h.getCollectorCandidates())
-	if collectors == nil {
+	switch {
+	case collectors != nil:
+		payload := codec.Append(nil, batch)
+		for _, node := range collectors {
+			h.Transport.Send(node, transport.Control, protocol.MethodCollect, payload)
+		}
+	case batch.countMessages() == len(batch.witnessReports):
+		h.deliverBatch(batch, transport.Log)
+	default:
 		h.deliverBatch(batch, transport.Log, transport.LogAlternate)
-		return
-	}
-	payload := codec.Append(nil, batch)
-	for _, node := range collectors {
-		h.Transport.Send(node, transport.Control, protocol.MethodCollect, payload)
 	}
 }
 

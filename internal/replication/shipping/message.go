@@ -29,6 +29,8 @@ type EntryBatch struct {
 	BaseIndex uint64
 	// BacklogBytes is the size of the data in (PreviousIndex, CommittedIndex], or zero if the source lacks some of it.
 	BacklogBytes uint64
+	// IsDeferred tells a witness that no commit waits for its sync. It is coded in the kind of the message.
+	IsDeferred bool `version:"6"`
 }
 
 // Code implements codec.Message.

@@ -17,16 +17,25 @@ type Publisher struct {
 	Pacer      *Pacer
 	// GetHeader returns the current state of the replica. Its closed timestamp has an index in EntryCache.
 	GetHeader func() Header
-	// GetInterval returns the time between the paced entry batches to one kind of subscriber.
-	GetInterval func(hasReaders, isWitness bool) time.Duration
+	// GetInterval returns the time between the paced entry batches to one subscriber.
+	GetInterval func(Recipient) time.Duration
 
 	cursors []*cursor
+}
+
+// Recipient describes a subscriber to Publisher.GetInterval.
+type Recipient struct {
+	Node       clusterid.NodeID
+	HasReaders bool
+	// IsPrimaryWitness is set for a witness whose reports are expected to determine the frontier.
+	IsPrimaryWitness bool
 }
 
 // cursor is a publisher's state about one subscriber.
 type cursor struct {
 	node              clusterid.NodeID
 	isWitness         bool
+	isBackupWitness   bool
 	expiresAt         time.Duration
 	acknowledgedIndex uint64
 	sentIndex         uint64
@@ -66,7 +75,7 @@ func (p *Publisher) HandleSubscription(from clusterid.NodeID, request *Subscript
 		c.readUntil = now + ReaderRetention
 	}
 	if !c.wasShipped {
-		p.sendEntryBatch(c, p.GetHeader())
+		p.sendEntryBatch(c, p.GetHeader(), false)
 	}
 	c.wasShipped = false
 }
@@ -111,25 +120,52 @@ func (p *Publisher) GetShortestInterval(limit time.Duration) time.Duration {
 }
 
 func (p *Publisher) getCursorInterval(c *cursor) time.Duration {
-	return p.GetInterval(p.Host.GetTime() < c.readUntil, c.isWitness)
+	return p.GetInterval(Recipient{
+		Node: c.node, HasReaders: p.Host.GetTime() < c.readUntil, IsPrimaryWitness: c.isWitness && !c.isBackupWitness,
+	})
 }
 
-// Ship sends each subscriber what it lacks. With isPaced it skips those whose interval has not ended.
+// ListCurrentWitnesses returns the witnesses that have caught up.
+func (p *Publisher) ListCurrentWitnesses() (nodes []clusterid.NodeID) {
+	for _, c := range p.cursors {
+		if c.isWitness && c.hasCaughtUp {
+			nodes = append(nodes, c.node)
+		}
+	}
+	return nodes
+}
+
+// SetBackupWitnesses makes every other witness a primary one.
+func (p *Publisher) SetBackupWitnesses(nodes []clusterid.NodeID) {
+	for _, c := range p.cursors {
+		c.isBackupWitness = c.isWitness && slices.Contains(nodes, c.node)
+	}
+}
+
+// isDue reports whether the interval of c has ended, or enough entries wait to justify a message.
+func (p *Publisher) isDue(c *cursor) bool {
+	return p.Host.GetTime() >= p.Host.GetNextTick(c.shippedAt, p.getCursorInterval(c)) ||
+		c.hasCaughtUp && p.EntryCache.GetSizeAfter(c.sentIndex) >= maxUnshippedSize
+}
+
+// Ship sends each subscriber what it lacks. With isPaced it skips those that are not due.
 func (p *Publisher) Ship(isPaced bool) {
 	if len(p.cursors) == 0 {
 		return
 	}
 	now, header := p.Host.GetTime(), p.GetHeader()
 	for _, c := range p.cursors {
-		if isPaced && now < p.Host.GetNextTick(c.shippedAt, p.getCursorInterval(c)) {
+		if isPaced && !p.isDue(c) {
 			continue
 		}
+		// The readers of a witness's node raise the rate of its entry batches, but not that of its syncs.
+		isDeferred := isPaced && c.isWitness && (c.isBackupWitness || now < p.Host.GetNextTick(c.shippedAt, WitnessInterval))
 		c.shippedAt = now
 		for p.getShippableSize(c) > 0 {
-			p.sendEntryBatch(c, header)
+			p.sendEntryBatch(c, header, isDeferred)
 		}
 		if c.sentLeader != header.Leader || c.sentClosed < header.Closed.Timestamp && c.sentIndex >= header.Closed.Index {
-			p.sendEntryBatch(c, header)
+			p.sendEntryBatch(c, header, isDeferred)
 		}
 	}
 }
@@ -147,8 +183,10 @@ func (p *Publisher) getShippableSize(c *cursor) int {
 	return min(p.Pacer.RequestCredit(c.node), MaxBatchSize)
 }
 
-func (p *Publisher) sendEntryBatch(c *cursor, header Header) {
-	outgoing := EntryBatch{Header: header, PreviousIndex: c.sentIndex, BaseIndex: p.EntryCache.base, IsForWitness: c.isWitness}
+func (p *Publisher) sendEntryBatch(c *cursor, header Header, isDeferred bool) {
+	outgoing := EntryBatch{
+		Header: header, PreviousIndex: c.sentIndex, BaseIndex: p.EntryCache.base, IsForWitness: c.isWitness, IsDeferred: isDeferred,
+	}
 	if batchSize := p.getShippableSize(c); batchSize > 0 {
 		if header.CommittedIndex == p.EntryCache.GetLastIndex() {
 			outgoing.BacklogBytes = uint64(p.EntryCache.getDataSizeAfter(c.sentIndex))

@@ -26,7 +26,12 @@ const (
 	subscriptionTimeout = 3 * time.Second
 	// StallTimeout, plus a round trip, is how long a source may report no progress: three idle close intervals.
 	StallTimeout = 300 * time.Millisecond
+	// WitnessInterval is the shortest time between two paced entry batches that a witness must sync.
+	WitnessInterval = 20 * time.Millisecond
 
+	// maxUnshippedSize is the bytes of entries that do not wait for the end of a subscriber's interval. A longer interval
+	// therefore adds no large messages, which the transport compresses and sends on other connections.
+	maxUnshippedSize = 32 << 10
 	// MaxBatchSize bounds the bytes of the entries of one message, unless there is only one.
 	MaxBatchSize = 1 << 20
 	// maxUnacknowledgedSize bounds the bytes in flight to one subscriber.

@@ -99,7 +99,7 @@ func (s *Store) selectOldBatches(firstNeeded uint64) (selected []pendingBatch) {
 	lastSequence := firstNeeded + (s.syncedSequence+1-firstNeeded)/4
 	for _, log := range s.logs {
 		if log.stateSequence != 0 && log.stateSequence <= lastSequence {
-			s.requestSync(log)
+			s.requestSync(log, Immediate)
 		}
 		for _, next := range log.batches {
 			if next.frame.Sequence <= lastSequence {
@@ -116,7 +116,7 @@ func (s *Store) requeueBatch(log *groupLog, record *entriesRecord) (hasRoom bool
 	defer s.mu.Unlock()
 	if s.isCurrent(log) {
 		s.addEntries(log, record)
-		s.wake.Notify()
+		s.wakeWriter(Immediate)
 	}
 	return len(s.pending) < maxRetainedFrameBytes/2
 }

@@ -76,7 +76,9 @@ type groupLog struct {
 	// isDirty states that accepted is due in the next frame, and isSyncing that it is in the current one.
 	isDirty, isSyncing bool
 	isReportDue        bool
-	isFenced, isFull   bool
+	// hasDeferredUpdate is set until a report that includes that update is being synced.
+	hasDeferredUpdate bool
+	isFenced, isFull  bool
 	// newestCheckpoint is the highest index of the last SetCheckpoints.
 	newestCheckpoint uint64
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
@@ -50,6 +51,7 @@ type Store struct {
 // Open recovers the store. It returns an error that wraps wal.ErrCorrupt if synced records are damaged or missing.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, wake: eventloop.NewSignal(), logs: map[clusterid.GroupID]*groupLog{}}
+	s.urgency = Deferred
 	replay := storeReplay{s, map[batchEnd]uint64{}}
 	var err error
 	if s.file, err = wal.Open(options.Log, replay.replayFrame); err != nil {
@@ -85,9 +87,23 @@ type Update struct {
 	LeaderTerm uint64
 	// CommittedTerm is the term of some committed entry, or zero.
 	CommittedTerm uint64
-	// IsDeferred leaves the sync and the report to a later update.
-	IsDeferred bool
+	Urgency       Urgency
 }
+
+// Urgency says when an update is synced and reported at the latest.
+type Urgency uint8
+
+const (
+	// Immediate starts a sync at once.
+	Immediate Urgency = iota
+	// Paced starts one PacedSyncInterval after the start of the previous one, so that many logs share it.
+	Paced
+	// Deferred waits for ScheduleDeferredReports.
+	Deferred
+)
+
+// PacedSyncInterval bounds the rate of a node's syncs and reports, however many logs it holds.
+const PacedSyncInterval = 10 * time.Millisecond
 
 // Append queues update for the next sync. It reports false if the log is fenced or full, or the disk is too far behind.
 func (s *Store) Append(group clusterid.GroupID, update Update) (isAccepted bool) {
@@ -115,10 +131,28 @@ func (s *Store) Append(group clusterid.GroupID, update Update) (isAccepted bool)
 		s.markDirty(log)
 	}
 	state.committedTerm = max(state.committedTerm, update.CommittedTerm)
-	if log.isDirty && !update.IsDeferred {
-		s.requestSync(log)
+	switch {
+	case !log.isDirty:
+	case update.Urgency == Deferred:
+		log.hasDeferredUpdate = true
+	default:
+		s.requestSync(log, update.Urgency)
 	}
 	return true
+}
+
+// ScheduleDeferredReports makes the next sync report the deferred updates. It starts a sync only for those that the
+// previous call has scheduled, since a node that receives the global log syncs often enough.
+func (s *Store) ScheduleDeferredReports() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, log := range s.logs {
+		if log.isReportDue {
+			s.requestSync(log, Paced)
+		} else if log.hasDeferredUpdate {
+			s.scheduleReport(log)
+		}
+	}
 }
 
 // GetAcceptedRange returns the last range of group, including what is not yet synced, or the zero value.
@@ -163,7 +197,7 @@ func (s *Store) SetCheckpoints(group clusterid.GroupID, indexes ...uint64) {
 		for i := range log.accepted.ranges {
 			if r := &log.accepted.ranges[i]; !r.IsContiguous && r.FirstIndex <= index+1 && index <= r.LastIndex {
 				r.IsContiguous = true
-				s.requestSync(log)
+				s.requestSync(log, Immediate)
 			}
 		}
 	}
@@ -177,7 +211,7 @@ func (s *Store) Fence(group clusterid.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getOrCreateLog(group).isFenced = true
-	s.wake.Notify()
+	s.wakeWriter(Immediate)
 }
 
 // Drop deletes the log of group, durably with the next sync.
@@ -188,7 +222,7 @@ func (s *Store) Drop(group clusterid.GroupID) {
 		delete(s.logs, group)
 		s.pending = codec.Append(append(s.pending, kindState), &stateRecord{group: group})
 		s.dropSequence = s.pendingSequence
-		s.wake.Notify()
+		s.wakeWriter(Immediate)
 	}
 }
 

@@ -22,8 +22,11 @@ type writer struct {
 	// dropSequence is the frame that holds the last Drop.
 	dropSequence  uint64
 	syncStartedAt time.Time // zero between syncs
-	isStopped     bool
-	statistics    Statistics
+	// urgency is the highest that was requested for the pending frame. A paced one waits until pacedSyncAt.
+	urgency     Urgency
+	pacedSyncAt time.Time
+	isStopped   bool
+	statistics  Statistics
 }
 
 // Statistics counts the work since Open.
@@ -56,11 +59,36 @@ func (s *Store) markDirty(log *groupLog) {
 	}
 }
 
-// requestSync has the next frame written, and the progress of log reported.
-func (s *Store) requestSync(log *groupLog) {
+// scheduleReport has the progress of log reported after the next frame, whenever that is written.
+func (s *Store) scheduleReport(log *groupLog) {
 	s.markDirty(log)
 	log.isReportDue = true
-	s.wake.Notify()
+}
+
+// requestSync has the next frame written, and the progress of log reported.
+func (s *Store) requestSync(log *groupLog, urgency Urgency) {
+	s.scheduleReport(log)
+	s.wakeWriter(urgency)
+}
+
+func (s *Store) wakeWriter(urgency Urgency) {
+	if urgency < s.urgency {
+		s.urgency = urgency
+		s.wake.Notify()
+	}
+}
+
+// getSyncDelay returns the time until the pending frame is due.
+func (s *Store) getSyncDelay() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.urgency == Immediate || s.isStopped:
+		return 0
+	case s.urgency == Paced:
+		return time.Until(s.pacedSyncAt)
+	}
+	return eventloop.NoTimeout
 }
 
 func (s *Store) addEntries(log *groupLog, record *entriesRecord) {
@@ -81,7 +109,7 @@ func (s *Store) StartSync() <-chan struct{} {
 	defer s.mu.Unlock()
 	done := make(chan struct{})
 	s.waiters = append(s.waiters, done)
-	s.wake.Notify()
+	s.wakeWriter(Immediate)
 	return done
 }
 
@@ -121,7 +149,9 @@ func (s *Store) GetStatistics() Statistics {
 func (s *Store) RunWriter() error {
 	var f frame
 	for {
-		s.wake.Wait(eventloop.NoTimeout)
+		for delay := s.getSyncDelay(); delay > 0; delay = s.getSyncDelay() {
+			s.wake.Wait(delay)
+		}
 		eventloop.YieldOutsideLoop()
 		hasWork, isStopped := s.takeFrame(&f)
 		if isStopped {
@@ -146,12 +176,13 @@ func (s *Store) RunWriter() error {
 func (s *Store) takeFrame(f *frame) (hasWork, isStopped bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.states = f.states[:0]
+	f.states, s.urgency = f.states[:0], Deferred
 	for _, log := range s.dirtyLogs {
 		if s.isCurrent(log) {
 			log.isDirty, log.isSyncing = false, true
 			s.pending = codec.Append(append(s.pending, kindState), &log.accepted)
 			f.states = append(f.states, pendingState{log, log.accepted.clone(), log.isReportDue})
+			log.hasDeferredUpdate = log.hasDeferredUpdate && !log.isReportDue
 			log.isReportDue = false
 		}
 	}
@@ -164,6 +195,7 @@ func (s *Store) takeFrame(f *frame) (hasWork, isStopped bool) {
 	f.waiters, s.waiters = s.waiters, nil
 	s.pendingSequence++
 	s.syncStartedAt = time.Now()
+	s.pacedSyncAt = s.syncStartedAt.Add(PacedSyncInterval)
 	return true, false
 }
 
