@@ -99,8 +99,10 @@ const (
 	readCloseInterval  = 5 * time.Millisecond
 	writeCloseInterval = 4 * readCloseInterval
 	idleCloseInterval  = 100 * time.Millisecond
-	// busyReadCloseInterval replaces readCloseInterval after a write on a busy leader.
+	// busyReadCloseInterval replaces readCloseInterval after a write on a busy leader, and whenever more than
+	// maxFastReaderCount subscribers have readers, since each close then costs that many messages.
 	busyReadCloseInterval = 2 * readCloseInterval
+	maxFastReaderCount    = shipping.RelaysPerRegion
 	// globalCloseInterval applies after a write. With several regions, commands also wait for its end.
 	globalCloseInterval = 20 * time.Millisecond
 	// activityRetentionDuration is how long a read or a write shortens the interval.

@@ -72,7 +72,10 @@ type observation struct {
 	admittedAt              time.Duration  // of the first envelope of progress.process
 	isObserved              bool
 	hasAcceptedDisk         bool
-	resultSentAt            time.Duration
+	// The last periodic check result accepted the peer's process acceptedProcess, in an envelope with sentProgress.
+	resultSentAt    time.Duration
+	acceptedProcess uint32
+	sentProgress    diskProgress
 	// confirmations holds the last confirmed process of each disk, oldest first. This node's log frame
 	// confirmationSequence has them.
 	confirmations        []diskProgress
@@ -164,11 +167,13 @@ func (m *Manager) exchangeDiskChecks(t tick) {
 	}
 }
 
+// sendAcceptance repeats a message that has no new content only once per progressSaveInterval, in case it was lost.
 func (m *Manager) sendAcceptance(to *peer) {
-	if to.resultSentAt == m.now || to.id == m.config.Node {
+	isRepetition := to.hasAcceptedDisk && to.sentProgress == m.getDiskProgress() && to.acceptedProcess == to.progress.process
+	if to.resultSentAt == m.now || to.id == m.config.Node || isRepetition && m.now < to.resultSentAt+progressSaveInterval {
 		return
 	}
-	to.resultSentAt = m.now
+	to.resultSentAt, to.acceptedProcess, to.sentProgress = m.now, to.progress.process, m.getDiskProgress()
 	m.send(to.id, controlStream, 0, &diskCheckResult{
 		process: to.progress.process, needsReply: !to.hasAcceptedDisk, needsObserver: true,
 	}, 0)

@@ -49,6 +49,20 @@ func TestEachReadReplicaGetsShipmentsAtTheIntervalThatItNeeds(t *testing.T) {
 	})
 }
 
+func TestManyReplicasWithReadersGetShipmentsAtTheBusyInterval(t *testing.T) {
+	runCluster(t, 1, []int{3, 2, 1}, func(t *testing.T, c *cluster) {
+		c.createGroup(regionalGroup, threeVoters, 4, 5, 6)
+		time.Sleep(time.Second)
+		for _, node := range []clusterid.NodeID{4, 5, 6} {
+			c.getMachine(node, regionalGroup).group.NoteRead()
+		}
+		time.Sleep(500 * time.Millisecond)
+		if count, expected := c.countClosedTimestamps(4), int(time.Second/busyReadCloseInterval); count < expected-1 || count > expected+1 {
+			t.Errorf("node 4 got %d closed timestamps in a second, expected %d", count, expected)
+		}
+	})
+}
+
 func TestShipmentCarriesTheClosedTimestampOfItsOwnBatch(t *testing.T) {
 	runCluster(t, 1, []int{3, 1}, func(t *testing.T, c *cluster) {
 		const syncDelay, pollInterval = time.Millisecond, 100 * time.Microsecond

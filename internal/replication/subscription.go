@@ -80,7 +80,7 @@ func (g *Group) getEntryBatchInterval(to shipping.Recipient) time.Duration {
 	now := g.manager.now
 	isActive := now < g.activeUntil
 	switch {
-	case to.HasReaders && isActive && g.manager.config.IsBusy():
+	case to.HasReaders && (isActive && g.manager.config.IsBusy() || g.publisher.CountReaders() > maxFastReaderCount):
 		return busyReadCloseInterval
 	case to.HasReaders:
 		return readCloseInterval

@@ -18,7 +18,7 @@ import (
 //   - Replaced: it only retains and serves its entries, until the standbys and its successors have passed them.
 //   - Fenced: its log is immutable until the group retires.
 //
-// In the first two it asks the standbys for their durable checkpoints, which release its entries. It asks, instead of
+// In the first two it asks the standbys for their durable checkpoints, until those have released its entries. It asks, instead of
 // being told, because no record lists the replaced witnesses.
 
 // A witness that cannot report yet asks once per heartbeatInterval instead.
@@ -30,7 +30,9 @@ type groupWitness struct {
 	placement  *topology.Group
 	subscriber shipping.Subscriber
 	// lastIndex is the last entry that the store has accepted.
-	lastIndex     uint64
+	lastIndex uint64
+	// lastDataIndex is at least the last of them that is not empty.
+	lastDataIndex uint64
 	pendingClosed shipping.ClosedQueue
 	leader        clusterid.NodeID
 	leaderTerm    uint64
@@ -64,6 +66,7 @@ func (m *Manager) startWitness(id clusterid.GroupID) *groupWitness {
 	w := &groupWitness{
 		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[clusterid.NodeID]copyState{},
 	}
+	w.lastDataIndex = w.lastIndex
 	w.subscriber = shipping.Subscriber{
 		Host: m.getShippingHost(), Node: m.config.Node, Group: id, IsWitness: true,
 		GetLastIndex: func() uint64 { return w.lastIndex },
@@ -97,7 +100,7 @@ func (w *groupWitness) handleTick(t tick) {
 	last, isDue := m.witnessStore.GetAcceptedRange(id), t.crosses(copyStateInterval)
 	switch {
 	case w.isListed():
-		if isDue || !last.IsContiguous {
+		if isDue && w.awaitsCheckpoint(w.lastDataIndex) || !last.IsContiguous {
 			w.requestCopyStates(w.placement.Standbys)
 		}
 	case w.isSuperseded(last):
@@ -119,8 +122,12 @@ func (w *groupWitness) isSuperseded(last witness.Range) bool {
 		}
 	}
 	requiredCount := max(m.topology.GetExportPolicy(w.placement.Partition.Home).EnforcedLosses, 1)
-	return len(currentRegions) >= min(requiredCount, len(listedRegions)) &&
-		!slices.ContainsFunc(w.listCheckpoints(), func(index uint64) bool { return index < last.LastIndex })
+	return len(currentRegions) >= min(requiredCount, len(listedRegions)) && !w.awaitsCheckpoint(last.LastIndex)
+}
+
+// awaitsCheckpoint reports whether the durable checkpoint of some standby is not known to cover index.
+func (w *groupWitness) awaitsCheckpoint(index uint64) bool {
+	return slices.ContainsFunc(w.listCheckpoints(), func(checkpoint uint64) bool { return checkpoint < index })
 }
 
 // listCheckpoints returns the durable checkpoint of each standby, or zero where that is unknown.
@@ -204,6 +211,9 @@ func (w *groupWitness) appendShipped(incoming *shipping.EntryBatch) (isAccepted 
 	})
 	if isAccepted {
 		w.lastIndex = lastIndex
+		if incoming.GetDataSize() > 0 {
+			w.lastDataIndex = lastIndex
+		}
 	}
 	return isAccepted
 }

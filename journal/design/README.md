@@ -150,3 +150,4 @@
 | [Budgets for memory that outlasts a call](memory-budgets.md) | A consumer may use 80% of what the others leave |
 | [Operation records](operation-records.md) | Writers record what a decoder cannot infer, in keys that no flush stores; their cost |
 | [How a subscription applies changes](subscription-apply.md) | By key, with moves of children before the commit, and a copy in parts |
+| [Messages and syncs between regions](shipping-cost.md) | Only the witnesses that set the frontier get entries often; the counts by kind |

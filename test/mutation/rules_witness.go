@@ -20,7 +20,7 @@ var witnessMutations = []mutation{
 	{"replication", "TestWitnessReportsNothingAfterAGapUntilACheckpointPassesIt", "replication/witness/group_log.go",
 		"if next.IsContiguous {", "if true {"},
 	{"replication", "TestReplacedWitnessKeepsItsLogUntilOthersHavePassedIt", "replication/witness.go",
-		"index < last.LastIndex", "false"},
+		"!w.awaitsCheckpoint(last.LastIndex)", "true"},
 	{"replication", "TestReplacedWitnessKeepsItsLogUntilOthersHavePassedIt", "replication/witness.go",
 		"min(requiredCount, len(listedRegions))", "min(requiredCount, 0)"},
 	{"replication", "TestFencedWitnessAcceptsNothingAndIsDeletedAtRetirement", "replication/witness.go",

@@ -125,6 +125,17 @@ func (p *Publisher) getCursorInterval(c *cursor) time.Duration {
 	})
 }
 
+// CountReaders returns the number of subscriptions that report readers.
+func (p *Publisher) CountReaders() (count int) {
+	now := p.Host.GetTime()
+	for _, c := range p.cursors {
+		if now < c.readUntil {
+			count++
+		}
+	}
+	return count
+}
+
 // ListCurrentWitnesses returns the witnesses that have caught up.
 func (p *Publisher) ListCurrentWitnesses() (nodes []clusterid.NodeID) {
 	for _, c := range p.cursors {
