@@ -495,6 +495,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An unread slot showed `reserved` after a recovery had taken its changes](unread-slot-outlives-recovery.md) | The check of the quotas invalidates it |
 | [Restarted voters with wrong clocks served beside the only running node](restarted-quorum-outvotes-serving-clock.md) | A starting clock wins no tie against a serving one |
 | [A node with a correct clock did not start beside excluded clocks](excluded-clocks-block-start.md) | The agreement of all serving peers replaces that of a quorum |
+| [Long keys made a bulk commit as large as its rows](long-keys-fill-bulk-commit.md) | A chunk grows with its first key |
 | [A failing archive raised no problem](failing-archive-raises-no-problem.md) | The problem `archive_stalled` |
 | [A recovery committed a transaction that had failed with `40001`](recovery-commits-refused-transaction.md) | A leader logs its commit index, which limits the survivors. No fix exists if it is lost |
 | [The documented ways in and out failed](documented-moves-fail.md) | The pages have the missing steps, and run as tests |

@@ -71,7 +71,7 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | No bug on symmetric paths: a measured peer reports its neighbours' clocks. An asymmetric path hides such a breach of the bound, as it hides drift | `TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock` |
 | The clock quorum counts peers that do not serve | [Fixed](restarted-quorum-outvotes-serving-clock.md): it gave stale reads | `TestS2RestartedQuorumYieldsToTheOnlyServingClock` |
 | Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Not examined. `sendReply` still closes it beyond 64 MiB | |
-| Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | Not examined | |
+| Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | [Fixed](long-keys-fill-bulk-commit.md). Both repeated on real processes | `TestRunListsAFractionOfItsKeys` |
 | The foreign key check of a `DELETE` stops the inserts of the scanned table for seconds | Not examined. It is the [documented cost of a scan](../../docs/contention.md#scans) | |
 
 ## Differences from PostgreSQL

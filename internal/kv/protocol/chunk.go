@@ -19,6 +19,14 @@ import (
 // chunkBytes bounds what a read decodes to find one change, and keeps most chunks in the page cache.
 const chunkBytes = 1280
 
+// A commit lists the first key of each chunk in one log entry. So a chunk grows until its keys and values have changesPerStart
+// times the size of that key. The first chunks of a run of short keys are exempt, so that they fit in the page cache.
+const (
+	changesPerStart    = 48
+	shortKeyBytes      = 128
+	maxShortStartBytes = 8 << 20
+)
+
 // AppendToChunk appends a Replace to chunk. previousKey is the chunk's last key, or nil.
 func AppendToChunk(chunk, previousKey []byte, write *Write) []byte {
 	shared, fields := 0, write.Value
@@ -97,6 +105,8 @@ type RunBuilder struct {
 	chunkStarts    [][]byte
 	changed        kvrow.ColumnSet
 	chunk, lastKey []byte
+	// startBytes is the size of chunkStarts. missingBytes is what the keys and values of chunk lack before it may end.
+	startBytes, missingBytes int
 }
 
 // Add copies write.
@@ -104,12 +114,17 @@ func (b *RunBuilder) Add(write *Write) {
 	if b.chunk == nil {
 		b.chunkStarts = append(b.chunkStarts, bytes.Clone(write.Key))
 		b.chunk, b.lastKey = make([]byte, 0, chunkBytes+chunkBytes/10), b.lastKey[:0]
+		b.startBytes, b.missingBytes = b.startBytes+len(write.Key), 0
+		if len(write.Key) > shortKeyBytes || b.startBytes > maxShortStartBytes {
+			b.missingBytes = changesPerStart * len(write.Key)
+		}
 	}
+	b.missingBytes -= len(write.Key) + len(write.Value)
 	b.ByteCount -= len(b.chunk)
 	b.chunk = AppendToChunk(b.chunk, b.lastKey, write)
 	b.ByteCount += len(b.chunk)
 	b.lastKey, b.changed = append(b.lastKey[:0], write.Key...), b.changed|write.Changed
-	if len(b.chunk) >= chunkBytes {
+	if len(b.chunk) >= chunkBytes && b.missingBytes <= 0 {
 		b.closeChunk()
 	}
 }
