@@ -44,6 +44,8 @@ type RegionLossConfig struct {
 	CommitDurability string
 	// RemoveMarkers, unless nil, makes a global voter in another region reboot during the loss. It gets the stopped node.
 	RemoveMarkers func(id int) error
+	// HasShortDeadNodeTimeout is set if placement can replace a node within maxCopyOutage.
+	HasShortDeadNodeTimeout bool
 	// Recover runs region recover --accept-data-loss through gateway, and returns the output.
 	Recover func(ctx context.Context, gateway client.Node, name string, destroyedRegions []string) (string, error)
 }
@@ -56,13 +58,10 @@ type regionLossRun struct {
 	// keptThrough holds the timestamp that the recovery of each region has printed.
 	keptThrough        map[string]time.Time
 	hasRecoveryStarted atomic.Bool
-	// mayLackGlobalVoters is set from the start of a global recovery, which leaves no voter in the lost regions.
-	mayLackGlobalVoters atomic.Bool
-	payments            *durablePayments
+	payments           *durablePayments
 	// rebootedNode is zero without RemoveMarkers.
 	rebootedNode int
-	// allowedDoubts has patterns of the reasons for which the injected faults may prevent a certificate of zero loss.
-	allowedDoubts []string
+	allowances   lossAllowances
 }
 
 // RunRegionLoss destroys regions under the shop's load, while ranges move, schemas change and copies lag, and recovers
@@ -88,7 +87,7 @@ func RunRegionLoss(ctx context.Context, config RegionLossConfig) error {
 	r.start = time.Now()
 	if err := r.runShop(shop.Config{
 		Duration: r.Workload.Duration, Seed: r.Workload.Seed,
-		MayRefuseDurability: r.mayLackGlobalVoters.Load,
+		MayRefuseDurability: r.allowances.isAllowedRefusal,
 		InjectFaults:        func(func(string)) error { return r.destroyAndRecover() },
 		MayHaveLostCommits: func(region string) bool {
 			return !r.requiresZeroLoss() && r.hasRecoveryStarted.Load() && slices.Contains(r.loss.Regions, region)
@@ -153,6 +152,7 @@ func (r *regionLossRun) runShop(mix shop.Config) error {
 func (r *regionLossRun) destroyAndRecover() error {
 	ctx, stopOperations := context.WithCancel(r.ctx)
 	defer stopOperations()
+	r.loadEarlierCopies()
 	operations := r.startOperations(ctx)
 	r.payments.startWriters(ctx)
 	r.waitUntil("a write path of the payments does not commit", r.payments.checkStarted)
@@ -177,6 +177,17 @@ func (r *regionLossRun) destroyAndRecover() error {
 	}
 	r.waitForRecovery()
 	return errors.Join(r.err, operations.Wait())
+}
+
+func (r *regionLossRun) loadEarlierCopies() {
+	const query = "SELECT DISTINCT group_id, unnest(witnesses || standbys || read_replicas) FROM regionsql.ranges"
+	r.allowances.earlierCopies = map[int][]int{}
+	r.record(r.query(r.survivors[0], query, func(result *client.Result) {
+		for row := range result.RowCount {
+			group := result.Int(row, 0)
+			r.allowances.earlierCopies[group] = append(r.allowances.earlierCopies[group], result.Int(row, 1))
+		}
+	}), "list the copies of each group")
 }
 
 func (r *regionLossRun) sleepUpTo(longest time.Duration) {
@@ -244,18 +255,18 @@ func (r *regionLossRun) startReboot() (finish func()) {
 	r.rebootedNode = pickRandom(r.runner, voters)
 	// With a second lost region, the output names the last of the two witnesses.
 	for _, id := range append(slices.Clone(r.lostNodes), r.rebootedNode) {
-		r.allowedDoubts = append(r.allowedDoubts, fmt.Sprintf("node %d may have lost its log", id))
+		r.allowances.doubts = append(r.allowances.doubts, fmt.Sprintf("node %d may have lost its log", id))
 	}
 	r.record(cmp.Or(r.Cluster.Shutdown(r.rebootedNode), r.loss.RemoveMarkers(r.rebootedNode)), "stop node %d for a reboot", r.rebootedNode)
 	return func() {
 		r.record(r.Cluster.Restart(r.rebootedNode), "start node %d", r.rebootedNode)
 		r.err = cmp.Or(r.err, ctxtime.Sleep(r.ctx, operatorDelay))
-		r.mayLackGlobalVoters.Store(true)
+		r.allowances.lacksVoterRegions.Store(len(r.Target.Regions)-len(r.loss.Regions) < minDurableRegionCount)
 		output, err := r.runRecovery(topology.GlobalName, r.loss.Regions)
 		if r.record(err, "recover the global group"); strings.Contains(output, "Recovered the global group") {
-			r.allowedDoubts = append(r.allowedDoubts, "the global group was lost too")
+			r.allowances.doubts = append(r.allowances.doubts, "the global group was lost too")
 		} else {
-			r.mayLackGlobalVoters.Store(false)
+			r.allowances.lacksVoterRegions.Store(false)
 		}
 	}
 }
@@ -276,8 +287,7 @@ func (r *regionLossRun) disturbCopies() (restore func()) {
 			}
 		}), "choose one of the %s", role)
 	}
-	// A new group replaces a disturbed witness at once, and the loss can follow that commit within the export's lag.
-	r.allowedDoubts = append(r.allowedDoubts, `a witness of group \d+ was replaced at the time of the loss`)
+	r.allowances.stoppedNodes = append(slices.Clone(disturbed), r.rebootedNode)
 	var paused, cutOff []int
 	for _, id := range disturbed {
 		if r.random.IntN(2) == 0 {
@@ -315,11 +325,8 @@ func (r *regionLossRun) recoverRegion(region string) error {
 	if err != nil {
 		return err
 	}
-	isAllowed := func(doubt string) bool {
-		return regexp.MustCompile("Zero loss is not certified: " + doubt).MatchString(output)
-	}
-	if !strings.Contains(output, "Zero loss is certified") && !slices.ContainsFunc(r.allowedDoubts, isAllowed) {
-		return fmt.Errorf("the output does not certify zero loss, and gives none of the reasons %q", r.allowedDoubts)
+	if !strings.Contains(output, "Zero loss is certified") && !r.allowances.hasAllowedDoubt(output, r.loss.HasShortDeadNodeTimeout) {
+		return errors.New("the output does not certify zero loss, and the injected faults do not explain its reason")
 	}
 	matches := keptThroughPattern.FindAllStringSubmatch(output, -1)
 	if len(matches) == 0 {

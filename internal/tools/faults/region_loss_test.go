@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/client"
@@ -17,6 +18,9 @@ func TestRegionLossUnderTheShop(t *testing.T) {
 		options := drawOptions(t, seed)
 		options.Export, options.ToleratedLosses = "all", new(len(options.Regions)/2)
 		config := RegionLossConfig{Config: startSimulation(t, options), CommitDurability: []string{"zone", "region"}[seed/3%2]}
+		var nodeConfig server.Config
+		drawOptions(t, seed).Configure(1, &nodeConfig)
+		config.HasShortDeadNodeTimeout = nodeConfig.Placement.DeadNodeTimeout < maxCopyOutage
 		config.CheckoutRate = max(config.CheckoutRate, 20)
 		for i := range *options.ToleratedLosses {
 			config.Regions = append(config.Regions, options.Regions[(int(seed/2)+2*i)%len(options.Regions)])

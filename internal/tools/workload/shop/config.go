@@ -74,8 +74,8 @@ type Config struct {
 	// MayHaveLostCommits, if set, reports whether a recovery may have discarded local commits of region. Its stock
 	// can then exceed what was acknowledged or read earlier.
 	MayHaveLostCommits func(region string) bool
-	// MayRefuseDurability, if set, reports whether 55000 is a correct answer to a region-durable commit.
-	MayRefuseDurability func() bool
+	// MayRefuseDurability, if set, reports whether a 55000 is a correct answer to a region-durable commit.
+	MayRefuseDurability func(error) bool
 
 	// LogDirectory receives the order log that Check reads.
 	LogDirectory string

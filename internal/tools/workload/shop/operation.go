@@ -103,7 +103,7 @@ func classifyFailure(err error) report.FailureCause {
 
 func (r *run) isAllowedDurabilityRefusal(err error) bool {
 	return client.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState &&
-		r.config.MayRefuseDurability != nil && r.config.MayRefuseDurability()
+		r.config.MayRefuseDurability != nil && r.config.MayRefuseDurability(err)
 }
 
 // isDefiniteFailure reports whether err promises that nothing was committed.
