@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/hlc"
 	"regionsql/internal/server/servertest"
 )
 
@@ -41,6 +42,10 @@ func TestDriftOfARegionStillGivesAStaleRead(t *testing.T) {
 		writer, reader := cluster.Connect(1), cluster.Connect(7)
 		servertest.Execute(t, writer, "CREATE TABLE prices (id int PRIMARY KEY, price int) WITH (home_region = 'us-east')")
 		servertest.Execute(t, writer, "INSERT INTO prices VALUES (1, 100)")
+		for _, node := range cluster.ListNodes("eu-west") {
+			// An asymmetric path to the time source shows only in the daemon's bound, which is as large for a distant source.
+			cluster.GetServer(node).Placement().Host.Clock.RecordKernelError(hlc.KernelError{Bound: 90 * time.Millisecond})
+		}
 		driftClocks(cluster, cluster.ListNodes("eu-west"), -100*time.Microsecond, 10*time.Millisecond, 850)
 		time.Sleep(time.Minute)
 		servertest.Execute(t, writer, "UPDATE prices SET price = 200 WHERE id = 1")
