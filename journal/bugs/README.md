@@ -487,6 +487,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A subscription changed other rows than the publisher](subscription-applies-sql-text.md) | Each change locks and writes one row, by its key |
 | [A subscription stored children in the wrong region](subscription-misplaces-children.md) | Children move to their parents before the commit |
 | [A client's parent did not move a subscription's orphans](client-parent-misses-orphans.md) | The foreign key's descriptor records that it may have orphans |
+| [The initial copy of a table with rows or a trigger was one transaction](initial-copy-is-one-transaction.md) | It resumes, and omits the rows that it has |
 | [A subscription took a round trip for each row of a table with a trigger](subscription-trigger-round-trips.md) | Consecutive changes share a statement and its locks |
 | [A second SKIP brought back the first transaction](skipped-transaction-returns.md) | The position after a skipped transaction is stored |
 | [A table above 6 GB could not move in](initial-copy-exceeds-transaction.md) | The initial copy commits in parts |

@@ -10,6 +10,6 @@ Such an insertion locks the keys of all its rows first (`dml/early_lock.go`).
 
 **Result.** Seeds 0 and 5 take 11 s each on three cores, with their localities.
 
-**Remaining.** A round trip for each row remains for `AFTER` triggers, and for a writing `BEFORE` trigger in an initial copy, in an insertion through a partitioned table, or in an update of a unique key.
+**Remaining.** A round trip for each row remains for `AFTER` triggers, and for a writing `BEFORE` trigger in a copy that is one transaction, in an insertion through a partitioned table, or in an update of a unique key.
 
 **Test.** `TestBeforeTriggersShareStatementsAndSeeEachChange`.

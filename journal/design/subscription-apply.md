@@ -28,4 +28,15 @@ A model that reviewed this measured the search: 100,000 new parents took 22.8 s 
 
 A transaction holds about 6 GB, so a large table needs several. The publisher's snapshot ends with the connection, so an interrupted copy cannot continue.
 Continuing by key ranges from a new snapshot was not built: an update can move a row across the boundary. The subscription truncates the table instead.
-That undoes exactly the copy only if the table was empty, has no active trigger and no other subscription. Any other table keeps one transaction.
+That undoes exactly the copy only if the table was empty, has no active trigger and no other subscription. For the other tables:
+
+| Option | Result |
+| --- | --- |
+| One transaction | The first version. It fails above about 6 GB. |
+| Store the publisher's rows first, then load them in parts | Not built. It writes everything twice, and needs a place for rows that must not leave their region. |
+| Skip every row whose key exists | Not built. It hides a conflict with a local row, and fires a `BEFORE` trigger twice. |
+| Advance the copied rows to a new snapshot, then skip identical rows | Chosen (`subscription/resumable_copy.go`). It needs no boundary, and a conflict is still `23505`. |
+
+A part commits only if a lookup finds all its rows as they were sent, so a trigger that diverts a row never fires for it twice.
+While the table catches up, a change cannot tell a copied row from a local one with the same key. An uninterrupted copy would have failed at that key.
+Tests: `TestCopyInPartsResumesBesideOtherRows` and `TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger`, with parts of 64 KiB. No table above 6 GB was copied this way.

@@ -62,16 +62,26 @@ func (k *keySearch) storeRow(s *exec.State, row foundRow) error {
 	return nil
 }
 
-// lockRows returns a different row for each of keys.
+// decodeRow returns found as a row of the named table.
+func (k *keySearch) decodeRow(found foundRow) ([]types.Value, error) {
+	row := k.modification.allocateRow()
+	if k.routed == nil {
+		return row, found.decoder.Decode(found.key, found.stored, row)
+	}
+	l := k.routed.router.byOID[found.table]
+	leafRow := l.allocateRow()
+	err := found.decoder.Decode(found.key, found.stored, leafRow)
+	l.copyToParent(row, leafRow)
+	return row, err
+}
+
+// lockRows returns a different row for each of keys, or a zero one.
 func (k *keySearch) lockRows(s *exec.State, keys [][]types.Value) (_ []foundRow, err error) {
 	matcher := &keyMatcher{state: s, keys: keys, found: make([]foundRow, len(keys)), allowsDuplicates: k.allowsDuplicates}
 	if k.routed == nil {
 		err = matcher.searchTable(k.modification.writer, k.ordinals, exec.NewSlotRange(0, len(keys)))
 	} else {
 		err = k.searchPartitions(matcher)
-	}
-	if err == nil && slices.ContainsFunc(matcher.found, func(row foundRow) bool { return row.key == nil }) {
-		err = pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
 	}
 	return matcher.found, err
 }

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -22,11 +23,17 @@ type KeyedChanges struct {
 	KeyColumns, Columns []string
 	// AllowsDuplicates lets a change take any of the rows whose KeyColumns are identical to its key.
 	AllowsDuplicates bool
-	Rows             []KeyedRow
+	// SkipsMissingRows lets a change find no row. OnlyCompares does too, and makes an update set IsStored instead of writing.
+	SkipsMissingRows, OnlyCompares bool
+	Rows                           []KeyedRow
 }
 
 // KeyedRow has the texts of KeyColumns and of Columns, in which nil is NULL.
-type KeyedRow struct{ Key, Values [][]byte }
+type KeyedRow struct {
+	Key, Values [][]byte
+	// IsStored reports whether the row with Key has values that are identical to Values.
+	IsStored bool
+}
 
 // CompileKeyedChanges returns a statement that fails unless it finds another row for each update or deletion. Each execution
 // reads changes.Rows again.
@@ -158,8 +165,35 @@ func (i *changeIterator) Open() (err error) {
 			return err
 		}
 	}
-	i.found, err = i.search.lockRows(i.state, keys)
-	return err
+	switch i.found, err = i.search.lockRows(i.state, keys); {
+	case err != nil:
+		return err
+	case i.OnlyCompares:
+		i.next = len(i.Rows)
+		return i.compareRows()
+	case !i.SkipsMissingRows && slices.ContainsFunc(i.found, func(row foundRow) bool { return row.key == nil }):
+		return pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
+	}
+	return nil
+}
+
+// compareRows sets IsStored of each of Rows.
+func (i *changeIterator) compareRows() error {
+	b, values := i.target.getBatch(i.state), make([]types.Value, len(i.ordinals))
+	for index, found := range i.found {
+		isStored := found.key != nil
+		if isStored {
+			stored, err := i.search.decodeRow(found)
+			if err := cmp.Or(err, i.parseValues(values, i.ordinals, i.Rows[index].Values)); err != nil {
+				return err
+			}
+			for position, ordinal := range i.ordinals {
+				isStored = isStored && b.areIdentical(b.table.Columns[ordinal].Type, stored[ordinal], values[position])
+			}
+		}
+		i.Rows[index].IsStored = isStored
+	}
+	return nil
 }
 
 // maybeLockKeysEarly precedes insertions.
@@ -180,6 +214,9 @@ func (i *changeIterator) maybeLockKeysEarly() error {
 }
 
 func (i *changeIterator) Next() (bool, error) {
+	for i.search != nil && i.next < len(i.Rows) && i.found[i.next].key == nil {
+		i.next++
+	}
 	index := i.next
 	if index == len(i.Rows) {
 		return false, nil

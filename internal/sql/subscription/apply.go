@@ -47,6 +47,8 @@ type target struct {
 	depth      int
 	// allowsDuplicates is set if the key is the whole row.
 	allowsDuplicates bool
+	// isIncomplete is set if the table lacks some rows of its initial copy.
+	isIncomplete bool
 	// triggerEvents has the events for which a row-level trigger can observe the order of the changes. Of those,
 	// singleEvents need a statement for each change.
 	triggerEvents, singleEvents schema.Privileges
@@ -61,7 +63,7 @@ func (w *worker) resolveTarget(relation *pglogrepl.RelationMessage) (*target, er
 	}
 	if entry := w.subscription.FindTable(table.OID); entry == nil {
 		return nil, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the table is not subscribed: run ALTER SUBSCRIPTION ... REFRESH PUBLICATION")
-	} else if w.progress.needsCopy(*entry) {
+	} else if t.isIncomplete = w.progress.needsCopy(*entry); t.isIncomplete && !w.progress.isResumed(*entry) {
 		return nil, nil
 	}
 	var primaryIndexes []int
@@ -372,7 +374,7 @@ func (w *worker) applyGroup(group []rowChange) error {
 	assignedIndexes := first.listAssignedIndexes()
 	changes := &dml.KeyedChanges{
 		Command: operationNames[first.operation], Namespace: first.name.namespace, Table: first.name.name, AllowsDuplicates: first.allowsDuplicates,
-		KeyColumns: first.listColumnNames(keyIndexes), Columns: first.listColumnNames(assignedIndexes),
+		KeyColumns: first.listColumnNames(keyIndexes), Columns: first.listColumnNames(assignedIndexes), SkipsMissingRows: first.isIncomplete,
 	}
 	for _, c := range group {
 		changes.Rows = append(changes.Rows, dml.KeyedRow{Key: listTexts(c.oldRow, keyIndexes), Values: listTexts(c.newRow, assignedIndexes)})

@@ -232,12 +232,80 @@ func TestCopyInPartsStartsAgain(t *testing.T) {
 		f.execute(f.publisher, "DELETE FROM large WHERE id = 2")
 		f.execute(f.subscriber, "ALTER TABLE large DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
 
-		// A table with rows of its own has one transaction.
+		// A table with rows of its own and no primary key has one transaction.
 		f.waitForFailure("cannot copy the table public.mixed")
 		f.checkRows("mixed", "(0)")
 		f.execute(f.subscriber, "ALTER TABLE mixed DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
 		f.waitUntilApplied("large", "child", "(SELECT * FROM mixed WHERE id > 0)")
 		servertest.WaitUntilTrue(f, f.subscriber, time.Minute, "SELECT count(*) = 5001 FROM mixed")
+	})
+}
+
+func TestCopyInPartsResumesBesideOtherRows(t *testing.T) {
+	const columns = " (id int PRIMARY KEY, amount numeric(6, 2), note text, details json)"
+	const auditTrigger = "CREATE TRIGGER record AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION record(); ALTER TABLE t ENABLE ALWAYS TRIGGER record"
+	for name, definition := range map[string]string{
+		"rows":    "CREATE TABLE t" + columns + "; INSERT INTO t VALUES (0)",
+		"trigger": "CREATE TABLE t" + columns + ";" + auditTrigger,
+		"regions": "CREATE TABLE t (region text DEFAULT 'eu-west'," + columns[2:] + " WITH (locality = 'regional_by_row', region_column = 'region');" + auditTrigger,
+		"partitions": "CREATE TABLE t" + columns + ` PARTITION BY RANGE (id); CREATE TABLE high PARTITION OF t DEFAULT;
+			CREATE TABLE low (details json, note text, amount numeric(6, 2), id int NOT NULL);
+			ALTER TABLE t ATTACH PARTITION low FOR VALUES FROM (MINVALUE) TO (100); INSERT INTO t VALUES (0)`,
+		"second subscription": "CREATE TABLE t" + columns + ";",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, threeRegions, func(f *fixture) {
+				f.executeOnBoth("CREATE TABLE a (id int PRIMARY KEY)", "CREATE TABLE z (id int PRIMARY KEY)")
+				f.execute(f.publisher, "CREATE TABLE t"+columns, "INSERT INTO a VALUES (1); INSERT INTO z VALUES (1)",
+					`INSERT INTO t SELECT i, i / 7.0, (ARRAY[NULL, '', repeat(E'a\n\t', 50)])[1 + i % 3], '{"a":  1}' FROM generate_series(1, 3000) i`)
+				f.execute(f.subscriber, createAudit, definition, "ALTER TABLE t ADD CONSTRAINT early CHECK (id <> 2000), ADD CONSTRAINT late CHECK (id <> 3000)")
+				if name == "second subscription" {
+					f.execute(f.subscriber, strings.Replace(createSubscription, " s ", " other ", 1)+withoutCopy)
+				}
+				f.execute(f.subscriber, createSubscription)
+				for round, constraint := range []string{"early", "late"} {
+					f.waitForFailure(`cannot copy the table public.t: .*"` + constraint)
+					f.checkRows("(SELECT count(*) > 1000 FROM t)", "(t)")
+					// Each statement concerns both a copied and a missing row.
+					f.execute(f.publisher, fmt.Sprintf(`DELETE FROM t WHERE id IN (10 + %d, 2980 + %[1]d); UPDATE t SET amount = amount + 1 WHERE id %% 5 = 0;
+						UPDATE t SET id = 4000 + %[1]d WHERE id = 20 + %[1]d; UPDATE t SET id = 20 + %[1]d WHERE id = 2990 + %[1]d;
+						INSERT INTO t VALUES (5000 + %[1]d); INSERT INTO a VALUES (2 + %[1]d); INSERT INTO z VALUES (2 + %[1]d)`, round))
+					f.execute(f.subscriber, "ALTER TABLE t DROP CONSTRAINT "+constraint, "ALTER SUBSCRIPTION s ENABLE")
+				}
+				if name == "second subscription" {
+					f.execute(f.subscriber, "DROP SUBSCRIPTION other")
+				}
+				f.waitUntilApplied("a", "z", "(SELECT id, amount, note, details FROM t WHERE id > 0)")
+				if strings.Contains(definition, auditTrigger) { // Two rows were deleted after their copy.
+					f.checkRows("(SELECT count(*) - (SELECT count(*) FROM t) FROM audit)", "(2)")
+				} else if strings.Contains(definition, "VALUES (0)") {
+					f.checkRows("(SELECT id FROM t WHERE id <= 0)", "(0)")
+				}
+				f.execute(f.subscriber, "DELETE FROM t WHERE id = 1")
+				f.execute(f.publisher, "DELETE FROM t WHERE id = 1")
+				f.waitForFailure("the row does not exist")
+			})
+		})
+	}
+}
+
+func TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.executeOnBoth("CREATE TABLE t (id int PRIMARY KEY, note text)")
+		f.execute(f.publisher, "INSERT INTO t SELECT i, repeat('a', 100) FROM generate_series(1, 3000) i")
+		f.execute(f.subscriber, `INSERT INTO t VALUES (3000, 'local'); CREATE TABLE diverted (id int);
+			CREATE FUNCTION divert() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.diverted VALUES (NEW.id); RETURN NULL; END';
+			CREATE TRIGGER divert BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.id = 1000) EXECUTE FUNCTION divert();
+			ALTER TABLE t ENABLE ALWAYS TRIGGER divert`, createSubscription)
+		for range 2 {
+			f.waitForFailure(`cannot copy the table public.t: duplicate key .*\(3000\)`)
+			f.checkRows("(SELECT count(*) BETWEEN 2 AND 1000, (SELECT count(*) FROM diverted) FROM t)", "(t,0)")
+			f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
+		}
+		f.waitForFailure("duplicate key")
+		f.execute(f.subscriber, "DELETE FROM t WHERE id = 3000", "ALTER SUBSCRIPTION s ENABLE")
+		f.waitUntilApplied("(SELECT * FROM t WHERE id <> 1000)")
+		f.checkRows("diverted", "(1000)")
 	})
 }
 

@@ -33,22 +33,24 @@ var maxCopyPartBytes = 512 << 20
 // copyTables copies the tables that need it from one snapshot, to which it first advances the others. After
 // errSnapshotOutdated, another call copies the remaining ones.
 func (w *worker) copyTables(ctx context.Context) error {
-	var pending []*schema.Table
+	var pending, resumed []*schema.Table
 	hasCopiedTables := false
 	for _, entry := range w.subscription.Tables {
 		table := w.catalog.GetTable(entry.Table)
 		if table == nil || !w.progress.needsCopy(entry) || entry.IsRemoved {
 			hasCopiedTables = true
+		} else if w.progress.isResumed(entry) {
+			resumed, hasCopiedTables = []*schema.Table{table}, true
 		} else if pending = append(pending, table); entry.CopyID == w.progress.partialCopyID {
 			if err := w.removePartialCopy(ctx, table); err != nil {
 				return err
 			}
 		}
 	}
-	if len(pending) == 0 {
+	slices.SortStableFunc(pending, func(a, b *schema.Table) int { return getDepth(w.catalog, a) - getDepth(w.catalog, b) })
+	if pending = append(resumed, pending...); len(pending) == 0 { // The progress has room for one unfinished copy.
 		return nil
 	}
-	slices.SortStableFunc(pending, func(a, b *schema.Table) int { return getDepth(w.catalog, a) - getDepth(w.catalog, b) })
 	current, err := w.service.connect(ctx, w.subscription)
 	if err != nil {
 		return err
@@ -111,15 +113,6 @@ func (w *worker) isShared(table *schema.Table) bool {
 	return false
 }
 
-// canCopyInParts reports whether removePartialCopy would undo exactly the copy of table.
-func (w *worker) canCopyInParts(table *schema.Table) (bool, error) {
-	if !w.service.storesExtendedProgress() || w.isShared(table) || listActiveTriggers(w.catalog, table) != nil {
-		return false, nil
-	}
-	rowCount, err := w.session.Run(fmt.Sprintf("SELECT FROM %s LIMIT 1", getTableName(w.catalog, table)))
-	return rowCount == 0, err
-}
-
 func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema.Table, snapshot pglogrepl.LSN) error {
 	w.updateStatus(func(s *Status) { s.CopiedTable = table.OID })
 	defer w.updateStatus(func(s *Status) { s.CopiedTable = 0 })
@@ -127,6 +120,10 @@ func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema
 	columns, copyOut, err := source.describeCopy(ctx, name)
 	if err := cmp.Or(err, w.begin(ctx)); err != nil {
 		return err
+	}
+	load := &tableLoad{worker: w, table: table, name: name, columns: columns, snapshot: snapshot}
+	if err := load.chooseMethod(ctx, source); err != nil {
+		return addContext(err, "cannot copy the table %s", name)
 	}
 	reader, writer := io.Pipe()
 	var sender sync.WaitGroup
@@ -140,7 +137,7 @@ func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema
 		}
 		writer.CloseWithError(convertPublisherError(sending, err))
 	})
-	if err = w.loadRows(ctx, table, columns, reader, snapshot); err != nil {
+	if err = load.loadRows(ctx, reader); err != nil {
 		stopSending()
 	}
 	reader.Close()
@@ -148,42 +145,73 @@ func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema
 	return addContext(err, "cannot copy the table %s", name)
 }
 
-// loadRows commits the rows of input, which is in the text format of COPY, and ends the copy of table.
-func (w *worker) loadRows(ctx context.Context, table *schema.Table, columns []string, input io.Reader, snapshot pglogrepl.LSN) error {
-	name, copyID := getTableName(w.catalog, table), w.subscription.FindTable(table.OID).CopyID
-	parts := &partReader{source: bufio.NewReaderSize(input, copyBufferBytes)}
-	var err error
-	if parts.isLimited, err = w.canCopyInParts(table); err != nil {
-		return err
-	}
-	for isLast := false; !isLast; {
-		if err := w.begin(ctx); err != nil {
+// tableLoad writes the rows of one initial copy.
+type tableLoad struct {
+	*worker
+	table    *schema.Table
+	name     tableName
+	columns  []string
+	snapshot pglogrepl.LSN
+	// isRemovable is set if removePartialCopy would undo exactly this copy.
+	isRemovable bool
+	// resumable is nil unless the copy may commit parts that it cannot undo.
+	resumable *resumableCopy
+}
+
+// chooseMethod sets at most one of isRemovable and resumable. With neither, the copy is one transaction.
+func (l *tableLoad) chooseMethod(ctx context.Context, source *publisher) (err error) {
+	isResumed := l.progress.isResumed(*l.subscription.FindTable(l.table.OID))
+	if !l.service.storesExtendedProgress() {
+		return nil
+	} else if !isResumed && !l.isShared(l.table) && listActiveTriggers(l.catalog, l.table) == nil {
+		rowCount, err := l.session.Run(fmt.Sprintf("SELECT FROM %s LIMIT 1", l.name))
+		if l.isRemovable = rowCount == 0; l.isRemovable || err != nil {
 			return err
 		}
+	}
+	l.resumable, err = l.newResumableCopy(ctx, source, isResumed)
+	return err
+}
+
+// loadRows commits the rows of input, which is in the text format of COPY, and ends the copy.
+func (l *tableLoad) loadRows(ctx context.Context, input io.Reader) error {
+	copyID := l.subscription.FindTable(l.table.OID).CopyID
+	parts := &partReader{source: bufio.NewReaderSize(input, copyBufferBytes), isLimited: l.isRemovable || l.resumable != nil}
+	for isLast := false; !isLast; {
 		parts.partBytes = 0
-		if len(columns) > 0 {
-			err = w.session.Copy(fmt.Sprintf("COPY %s (%s) FROM STDIN", name, joinQuoted(columns, types.QuoteIdentifier)), parts)
-		} else if rowCount, readError := io.Copy(io.Discard, parts); readError != nil { // Each row is a newline.
-			err = readError
-		} else {
-			err = w.runStatement(fmt.Sprintf("INSERT INTO %s SELECT FROM generate_series(1, %d)", name, rowCount))
-		}
-		if err != nil {
+		if err := l.begin(ctx); err != nil {
+			return err
+		} else if err := l.loadPart(parts); err != nil {
 			return err
 		}
 		_, err := parts.source.Peek(1)
-		next := w.progress
-		next.position, next.partialCopyID = snapshot, copyID
+		next := l.progress
+		next.position, next.partialCopyID, next.resumesCopy = l.snapshot, copyID, l.resumable != nil
 		if isLast = errors.Is(err, io.EOF); isLast {
-			next.copyIDs, next.partialCopyID = append(slices.Clip(next.copyIDs), copyID), 0
+			next.copyIDs, next.partialCopyID, next.resumesCopy = append(slices.Clip(next.copyIDs), copyID), 0, false
 		} else if err != nil {
 			return err
+		} else if l.resumable != nil && l.resumable.hasAlteredRows {
+			continue
 		}
-		if err := w.commit(ctx, next); err != nil {
+		if err := l.commit(ctx, next); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *tableLoad) loadPart(part io.Reader) error {
+	if l.resumable != nil && l.resumable.comparesRows() {
+		return l.resumable.loadPart(part)
+	} else if len(l.columns) > 0 {
+		return l.session.Copy(fmt.Sprintf("COPY %s (%s) FROM STDIN", l.name, joinQuoted(l.columns, types.QuoteIdentifier)), part)
+	}
+	rowCount, err := io.Copy(io.Discard, part) // Each row is a newline.
+	if err != nil {
+		return err
+	}
+	return l.runStatement(fmt.Sprintf("INSERT INTO %s SELECT FROM generate_series(1, %d)", l.name, rowCount))
 }
 
 // partReader ends with the first line after maxCopyPartBytes, if isLimited is set. Resetting partBytes starts the next part.

@@ -4,7 +4,7 @@
 // transactions holds whole transactions of the publisher, and updates the subscription's progress row.
 //
 // Invariants:
-//   - Every copied table has exactly the publisher's commits before progress.position.
+//   - Every copied table has exactly the publisher's commits before progress.position. One whose copy is resumed has some of those rows.
 //   - A transaction commits only if the row still has the progress that its worker last read or wrote. So a change is
 //     applied once, even if an earlier worker's commit arrives late.
 //   - A child of region_from is in its parent's region. If it has no parent, its foreign key has MayHaveOrphans.
@@ -203,9 +203,11 @@ type progress struct {
 	copyIDs []int64
 	// partialCopyID, unless zero, is that of a copy of which only some parts have committed.
 	partialCopyID int64
+	// resumesCopy is set if the table keeps the rows of that copy after an interruption (resumable_copy.go).
+	resumesCopy bool
 }
 
-// storesExtendedProgress reports whether all nodes can read partialCopyID.
+// storesExtendedProgress reports whether all nodes can read partialCopyID and resumesCopy.
 func (s *Service) storesExtendedProgress() bool {
 	return s.Host.GetTopology().IsVersionActive(clusterversion.Version6)
 }
@@ -214,8 +216,9 @@ const (
 	progressIndex                 = 2
 	positionColumn kvrow.ColumnID = 1
 	copyIDsColumn  kvrow.ColumnID = 2
-	// partialCopyIDColumn is absent if it is zero.
+	// The following columns are absent if they are zero.
 	partialCopyIDColumn kvrow.ColumnID = 3
+	resumesCopyColumn   kvrow.ColumnID = 4
 )
 
 func getProgressKey(subscription schema.OID) []byte {
@@ -237,6 +240,7 @@ func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock
 		p.copyIDs = append(p.copyIDs, int64(binary.BigEndian.Uint64(encoded)))
 	}
 	p.partialCopyID, _ = rows[0].GetInt(partialCopyIDColumn)
+	_, p.resumesCopy = rows[0].GetInt(resumesCopyColumn)
 	return p, nil
 }
 
@@ -249,11 +253,19 @@ func (p progress) encode() kvrow.Row {
 	if p.partialCopyID != 0 {
 		encoded = encoded.AppendInt(partialCopyIDColumn, p.partialCopyID)
 	}
+	if p.resumesCopy {
+		encoded = encoded.AppendInt(resumesCopyColumn, 1)
+	}
 	return encoded
 }
 
 func (p progress) needsCopy(table schema.SubscribedTable) bool {
 	return table.CopyID != 0 && !slices.Contains(p.copyIDs, table.CopyID)
+}
+
+// isResumed reports whether table has the rows of an unfinished copy, and keeps them.
+func (p progress) isResumed(table schema.SubscribedTable) bool {
+	return p.resumesCopy && table.CopyID == p.partialCopyID
 }
 
 // ListUncopiedTables returns the tables of subscription whose initial copy has not committed.

@@ -100,7 +100,7 @@ func (f *fixture) waitUntilApplied(relations ...string) {
 // waitForFailure returns the submatches of pattern in the error of the latest job.
 func (f *fixture) waitForFailure(pattern string) []string {
 	f.Helper()
-	servertest.WaitUntilTrue(f, f.subscriber, time.Minute, "SELECT NOT subenabled FROM pg_subscription")
+	servertest.WaitUntilTrue(f, f.subscriber, time.Minute, "SELECT NOT subenabled FROM pg_subscription WHERE subname = 's'")
 	message := servertest.QueryValue[string](f, f.subscriber,
 		"SELECT last_error FROM regionsql.jobs WHERE kind = 'subscription' AND state = 'failed' ORDER BY created_at DESC LIMIT 1")
 	matches := regexp.MustCompile(pattern).FindStringSubmatch(message)
