@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kvkey"
+	"regionsql/internal/kvrow"
 )
 
 // ReadLock is what a plain read locks so that it is still valid at the commit. A higher one covers more.
@@ -53,6 +54,8 @@ type StatementProfile struct {
 	RepeatedScan Predictor
 	// RepeatedColumns is the ColumnSet of the latest such scan.
 	RepeatedColumns atomic.Uint64
+	// UpdatedCounters, unless nil, are those that later statements have added to, in rows that this one has read by key.
+	UpdatedCounters atomic.Pointer[Counters]
 	// presenceScore rises when the statement finds a key that it would have inserted.
 	presenceScore atomic.Int32
 
@@ -60,6 +63,23 @@ type StatementProfile struct {
 	lastExpiry atomic.Int64
 	mutex      sync.Mutex
 	scores     map[scoreKey]lockScore
+}
+
+// Counters are the columns of an index that a hold depends on.
+type Counters struct {
+	Index   kvkey.IndexID
+	Columns kvrow.ColumnSet
+}
+
+// RecordUpdatedCounters adds to the known columns of the same index, and replaces those of another.
+func (p *StatementProfile) RecordUpdatedCounters(updated Counters) {
+	known := p.UpdatedCounters.Load()
+	if known != nil && known.Index == updated.Index {
+		updated.Columns |= known.Columns
+	}
+	if known == nil || *known != updated {
+		p.UpdatedCounters.Store(new(updated))
+	}
 }
 
 type scoreKey struct {

@@ -83,6 +83,15 @@ func decodeMessage(initial Codec, message Message) (rest []byte, err error) {
 // Decoding reports whether c fills fields rather than reads them.
 func (c *Codec) Decoding() bool { return c.decoding }
 
+// HasTrailer reports whether the optional last fields of a message follow, which an encoder omits unless isSet. Such a
+// message must end its input.
+func (c *Codec) HasTrailer(isSet bool) bool {
+	if c.decoding {
+		return len(c.buffer) > 0
+	}
+	return isSet
+}
+
 // Grow makes room for the encoding of byteCount further bytes.
 func (c *Codec) Grow(byteCount int) {
 	if !c.decoding {

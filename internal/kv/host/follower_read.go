@@ -1,6 +1,7 @@
 package host
 
 import (
+	"iter"
 	"sync/atomic"
 
 	"regionsql/internal/kv/protocol"
@@ -25,18 +26,34 @@ func (r *Replica) readAtFollowerLocked(read *replica.Read, now replica.Instant) 
 	if lease == nil || r.hasUnappliedWriteLocked(lease, read.Request) {
 		return replica.ReadResult{Response: &protocol.Response{Status: protocol.NotLeader}}
 	}
-	return read.ReadAtFollower(lease.Through, now.Timestamp)
+	result := read.ReadAtFollower(lease.Through, now.Timestamp)
+	if deviations := result.Response.Deviations; len(deviations) > 0 {
+		for entry := range r.listUnappliedEntriesLocked(lease) {
+			entry.WidenDeviations(read.Request, deviations)
+		}
+	}
+	return result
 }
 
 // hasUnappliedWriteLocked reports whether an entry that the machine has not applied may change the result of request.
 func (r *Replica) hasUnappliedWriteLocked(lease *protocol.FollowerLease, request *protocol.ReadRequest) bool {
-	for i, data := range lease.Entries {
-		index := lease.FirstIndex + uint64(i)
-		if index > r.state.AppliedIndex && len(data) > 0 && r.getEntryWrites(index, data).MayChange(request) {
+	for entry := range r.listUnappliedEntriesLocked(lease) {
+		if entry.MayChange(request) {
 			return true
 		}
 	}
 	return lease.FirstIndex > r.state.AppliedIndex+1
+}
+
+func (r *Replica) listUnappliedEntriesLocked(lease *protocol.FollowerLease) iter.Seq[*replica.EntryWrites] {
+	return func(yield func(*replica.EntryWrites) bool) {
+		for i, data := range lease.Entries {
+			index := lease.FirstIndex + uint64(i)
+			if index > r.state.AppliedIndex && len(data) > 0 && !yield(r.getEntryWrites(index, data)) {
+				return
+			}
+		}
+	}
 }
 
 func (r *Replica) getEntryWrites(index uint64, data []byte) *replica.EntryWrites {

@@ -14,8 +14,9 @@ func IsSatisfiedBy(requested *protocol.Hold, row kvrow.Row) bool {
 	return bounds.decide(requested) == protocol.OK
 }
 
-// AdmitsEqualHolds reports whether requested would be granted on row beside otherCount holds of the same delta.
-func AdmitsEqualHolds(requested *protocol.Hold, row kvrow.Row, otherCount int64) bool {
+// AdmitsEqualHolds reports whether requested would be granted beside otherCount holds of the same delta, on any row within
+// deviation of row.
+func AdmitsEqualHolds(requested *protocol.Hold, row kvrow.Row, deviation protocol.Deviation, otherCount int64) bool {
 	changes := make(intervals, 0, 4).widen(requested.Total)
 	others := append(make(intervals, 0, 4), changes...)
 	for i, change := range others {
@@ -23,6 +24,12 @@ func AdmitsEqualHolds(requested *protocol.Hold, row kvrow.Row, otherCount int64)
 			return false
 		}
 		others[i].low, others[i].high = change.low*otherCount, change.high*otherCount
+	}
+	for fields, columns := row.Fields(), requested.GetColumns(); deviation > 0 && fields.Next(); {
+		if other := others.get(fields.Column); fields.Column.Set()&columns != 0 {
+			other.low, other.high = other.low-int64(deviation), other.high+int64(deviation)
+			others = others.set(other)
+		}
 	}
 	bounds := escrowBounds{committed: row, others: &escrowState{changes: others}, requested: changes}
 	return bounds.decide(requested) == protocol.OK

@@ -83,6 +83,8 @@ type ReadRequest struct {
 	MaySkipPrepares bool
 	// AllowsFollower lets a follower answer as of its lease (S26).
 	AllowsFollower bool
+	// Deviation asks for Response.Deviations.
+	Deviation DeviationRequest `version:"6"`
 
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
@@ -172,6 +174,12 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	r.LockOptions.Code(c)
 	codec.Bool(c, &r.ExpectsWait)
 	codec.Bool(c, &r.VerifiesLocks)
+	if c.HasTrailer(r.Deviation != DeviationRequest{}) {
+		codeColumns(c, &r.Deviation.Columns)
+		codec.Int(c, &r.Deviation.Since)
+	} else if c.Decoding() {
+		r.Deviation = DeviationRequest{}
+	}
 }
 
 // GetFirstKey returns the start of the first of Spans.

@@ -125,6 +125,8 @@ type Response struct {
 	Rows    []kvrow.Row
 	Pages   []Page
 	Joined  JoinedRows
+	// Deviations, unless empty, has an element for each of Rows. It answers ReadRequest.Deviation.
+	Deviations []Deviation `version:"6"`
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -197,6 +199,11 @@ func (r *Response) Code(c *codec.Codec) {
 		}
 		page.Code(c)
 	})
+	if c.HasTrailer(len(r.Deviations) > 0) {
+		codec.Slice(c, &r.Deviations, codec.Uint)
+	} else if c.Decoding() {
+		r.Deviations = nil
+	}
 }
 
 func (r *Response) getFirstPairs() []kv.Pair {

@@ -20,7 +20,7 @@ func (m *Machine) ListEntryWrites(data []byte) (entry replica.EntryWrites) {
 				if write.Kind == protocol.Bulk {
 					write.Changed = kvrow.AllColumns
 				}
-				entry.Writes = append(entry.Writes, replica.WrittenSpan{Span: write.GetSpan(), Changed: write.Changed})
+				entry.Writes = append(entry.Writes, replica.WrittenSpan{Span: write.GetSpan(), Changed: write.Changed, Delta: write.GetDelta()})
 			}
 			m.pool.release((*attempt)(command))
 		default:

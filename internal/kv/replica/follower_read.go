@@ -18,6 +18,8 @@ type EntryWrites struct {
 type WrittenSpan struct {
 	Span    kvkey.Span
 	Changed kvrow.ColumnSet
+	// Delta is the result of protocol.Write.GetDelta.
+	Delta kvrow.Row
 }
 
 // MayChange reports whether the entry may change the result of request.
@@ -61,6 +63,7 @@ func (r *Read) ReadAtFollower(leasedThrough, now hlc.Timestamp) ReadResult {
 		*r.response = protocol.Response{Status: protocol.NotLeader}
 		return ReadResult{Response: r.response}
 	}
+	r.maybeBoundDeviations(&probe)
 	r.response.Timestamp = request.Timestamp
 	if leasedThrough < request.Timestamp {
 		r.response.SkippedPrepare = leasedThrough + 1

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
@@ -106,6 +107,9 @@ func newTopology() *topology.Topology {
 			built.Nodes[id].Region = 2
 		}
 	}
+	latest := clusterversion.Supported.Latest
+	built = built.Merge(&topology.ClusterVersion{Version: 1, Active: latest, Required: latest})
+	built.Directory = nil
 	for id := groupA; id <= groupW; id++ {
 		built.Directory = append(built.Directory, topology.DirectoryEntry{Span: built.Groups[id].Partition.RoutingSpan(), Group: id})
 	}

@@ -6,16 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"regionsql/internal/clusterid"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/router"
 	"regionsql/internal/kvrow"
 )
 
-// An escrow update in the gateway's region sends its leader no request if a fresh read of the row at a follower (S26)
+// An escrow update in the gateway's region sends its leader no request if a fresh bound on the row (bounded_row.go)
 // allows it by a wide margin, and its statement has lately met no exact lock. The hold is then deferred: the prepare takes it and
 // checks its conditions, as for a hold that the leader has dropped (S7). If they are false, the commit fails with 40001.
 //
@@ -43,14 +40,17 @@ type deferredHold struct {
 }
 
 // deferralState belongs to a session, and describes its current transaction.
-type deferralState struct{ holds []deferredHold }
+type deferralState struct {
+	holds []deferredHold
+	rows  []boundedRow
+}
 
 // endTransaction follows the outcome of the transaction.
 func (d *deferralState) endTransaction() {
 	for _, hold := range d.holds {
 		hold.count.Add(-1)
 	}
-	d.holds = recycleSlice(d.holds)
+	d.holds, d.rows = recycleSlice(d.holds), recycleSlice(d.rows)
 }
 
 // maybeDeferHold gives hold the response of a grant, and sets its isDeferred, if the prepare can take it instead.
@@ -59,15 +59,16 @@ func (t *transaction) maybeDeferHold(ctx context.Context, hold *escrowCall) erro
 		return nil
 	}
 	write, now := &hold.write, t.gateway.host.Clock.Now()
-	row, err := t.readRowAtFollower(ctx, hold, now)
-	if row == nil || len(row) > kv.MaxEscrowRowBytes {
+	bounded, err := t.findBoundedRow(ctx, hold, now)
+	row := bounded.row
+	if row == nil {
 		return err
 	}
 	requested, count := write.Hold, t.gateway.deferralCounts.findCount(write.Key)
 	if len(hold.thresholds) > 0 {
 		requested = requested.AddThresholds(hold.thresholds, row, write.Value)
 	}
-	if !lock.AdmitsEqualHolds(requested, row, deferralMargin*int64(count.Add(1))) {
+	if !lock.AdmitsEqualHolds(requested, row, bounded.deviation, deferralMargin*int64(count.Add(1))) {
 		count.Add(-1)
 		return nil
 	}
@@ -90,33 +91,6 @@ func (t *transaction) mayDeferHold(hold *escrowCall) bool {
 		return true
 	}
 	return false
-}
-
-// readRowAtFollower returns the row of hold from a follower on this node or in its zone, or nil. The row reflects every
-// commit that was acknowledged before now (S26), and the columns of hold have not changed since the snapshot.
-func (t *transaction) readRowAtFollower(ctx context.Context, hold *escrowCall, now hlc.Timestamp) (kvrow.Row, error) {
-	host, group := t.gateway.host, t.gateway.router.RouteKey(hold.write.Key)
-	voter := t.gateway.router.FindZoneFollower(group)
-	if voter == 0 {
-		return nil, nil
-	}
-	c := newReadCall(&protocol.ReadRequest{
-		Group: group, Columns: kvrow.Existence | hold.write.Hold.GetColumns() | protocol.GetConditionColumns(hold.thresholds),
-		Timestamp: now, UncertaintyLimit: host.Clock.GetUncertaintyLimit(), AllowsFollower: true, Txn: t.id,
-	})
-	defer c.release()
-	if !c.read.SuitsFollower() || host.Clock.Check() != nil || !t.gateway.isClockConfirmed(now) {
-		return nil, nil
-	}
-	c.Group, c.Home, c.read.Keys = group, host.Region, append(c.read.Keys, hold.write.Key)
-	if c.IsLocalOnly = voter == host.Node; !c.IsLocalOnly {
-		c.Nearby = &router.NearbyReplicas{Nodes: []clusterid.NodeID{voter}}
-	}
-	err := t.calls.RunCalls(ctx, []*call{&c.call}, router.CallOptions{Retry: router.RetryNever})
-	if err != nil || c.Response.Status != protocol.OK || c.Response.LastChange > t.getValidTimestamp() {
-		return nil, err
-	}
-	return c.Response.Rows[0], nil
 }
 
 // recordHoldContention tells the statement's profile whether deferring answered would have delayed the commit.
