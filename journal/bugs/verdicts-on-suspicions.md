@@ -18,19 +18,19 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | A schema change during a global recovery reuses a lost identifier, and shows the lost column's data | [Fixed](unfinished-global-recovery-misreads.md) | The same test. The skip of 2^20 OIDs is still an estimate |
 | A refused plan describes an intact voter as lacking moved rows | [Fixed](plan-ignores-unapplied-move.md). Only the first plan was wrong | `TestS20OlderBackupDoesNotReplaceTheMovedRowsOfARestartedVoter` |
 | After partial transactions a sequence is behind the kept rows | [Fixed](sequence-behind-kept-rows.md) for the sequence of a column. Open for draws before the check, other sequences, and values beyond half of the remaining range | `TestS21RecoveryAdvancesASequenceThatIsBehindItsKeptRows`, `TestS21RecoveryAdvancesTheSequencesOfDefaultsAndOfParentTables` |
-| Between a loss and the end of its recovery, a serial insert repeats a key | Confirmed, as a result of partial transactions. Not examined for a recovery of only the global group | The key had been deleted when it was drawn, and an older backup brought its row back. The recovery listed the duplicate |
-| During a global recovery, a bounded-stale query of a sequence returns the position from before the skip | No bug: it is the state at that snapshot, and [documented](../../docs/regions.md). A `nextval` that spans the recovery is not examined | `TestS21SequencesAreUnavailableUntilTheyHaveSkippedLostValues` |
+| Between a loss and the end of its recovery, a serial insert repeats a key | Confirmed, as a result of partial transactions. No bug after a recovery of only the global group: the insert needs the lost regions | The key had been deleted when it was drawn, and an older backup brought its row back. The recovery listed the duplicate. `TestS21NoValueRepeatsInDrawsThatSpanAGlobalRecovery` |
+| During a global recovery, a bounded-stale query of a sequence returns the position from before the skip | No bug: it is the state at that snapshot, and [documented](../../docs/regions.md). Draws that span the recovery repeat no value | `TestS21SequencesAreUnavailableUntilTheyHaveSkippedLostValues`, `TestS21NoValueRepeatsInDrawsThatSpanAGlobalRecovery` |
 | A gateway that pauses just before its reply acknowledges a commit that a recovery has discarded | Not examined. [It equals a slow network to the client](paused-gateway-acknowledges-aborted-commits.md) | |
 | A recovery tries no other witness after undetected damage | [Fixed](missing-witness-file.md) | `TestRecoveryReadsDamagedEntriesFromAnotherWitness` |
 | After a recovery an unread slot still shows `reserved` | [Fixed](unread-slot-outlives-recovery.md) | `TestRecoveryInvalidatesAnUnreadSlotOfItsRegion` |
 | A region's loss discards its local commits after the printed time | No bug: the meaning of `commit_durability = 'zone'` | `TestS20LocalCommitAboveTheRecoveryTimestampIsDiscardedAndGlobalCommitIsKept` |
-| `--accept-partial-transactions` keeps transactions in part, and cannot list them all | Not examined. Documented; no surviving disk has the rest | |
-| Such a recovery lacks the rows that an `ALTER TABLE` rewrote after its source's timestamp | Not examined. The plan warns | |
-| It keeps rows whose enum label a global recovery has lost | Not examined. The rows are listed | |
-| It keeps values that exceed their type or differ from their expression, after a lost schema change | Not examined. The rows are listed | |
-| A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | Not examined. The output names the columns, and the check lists duplicates | |
-| A global recovery loses cross-region and bulk commits of surviving regions | Not reproduced. A commit that no survivor has is not examined, nor are bulk commits | All nodes crashed just after such a commit, and the seven global voters stayed down. The recovery demanded `--accept-partial-transactions`, and kept the commit whole |
-| An archive cannot restore the period around a recovery, and can hold commits that a global recovery lost | Not examined. A recovery starts a new chain | |
+| `--accept-partial-transactions` keeps transactions in part, and cannot list them all | Confirmed and documented: no surviving disk has the rest | `TestS20LostGroupThatLacksACommitOfASurvivorIsRefused`, `TestRecoveryUsesCopiesAndBackupAndListsViolations` |
+| Such a recovery lacks the rows that an `ALTER TABLE` rewrote after its source's timestamp | Confirmed and documented. It is refused without that flag | `TestS20RewriteThatWasNotExportedIsRefused` |
+| It keeps rows whose enum label a global recovery has lost | Confirmed and documented. The rows are listed | `TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer` |
+| It keeps values that exceed their type or differ from their expression, after a lost schema change | Confirmed and documented. The rows are listed | `TestS21RecoveryListsTheValuesOfALostWidening`, `TestS21RecoveryListsTheRowsOfALostDropExpression` |
+| A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | Confirmed and documented for the values: the output names the columns. Two regions' recoveries are not examined | `TestS20RecoveryFillsAColumnThatTheBackupLacks` |
+| A global recovery loses cross-region and bulk commits of surviving regions | Not reproduced. A commit that no survivor has is lost as a whole, as documented | `TestS21GlobalRecoveryKeepsABulkCommitOfASurvivorWholeOrNotAtAll` loses the other regions at six steps of a bulk commit. In another run all nodes crashed just after a cross-region commit, which was kept whole |
+| An archive cannot restore the period around a recovery, and can hold commits that a global recovery lost | Confirmed and documented: a recovery starts a new chain, and both chains restore exactly | `TestRecoveryStartsANewChain` |
 
 ## Disks, archives and expiry
 
@@ -67,10 +67,10 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | Span locks and an escrow hold outlast `lock_timeout` and `ROLLBACK TO` | Not examined. They delay others, as the row locks do that `ROLLBACK TO` keeps | |
 | A listener is not disconnected for the lost notifications of a node that it never reached | No bug: it is, once that node returns. From reading, also once it leaves, but not before | `TestListenerLearnsOfLostNotifications` |
 | A drifting clock serves stale reads until it is detected, or for good without a majority | Confirmed earlier, and open | The expected failure `TestDriftOfARegionStillGivesAStaleRead`. [A start](joint-start-confirms-wrong-clocks.md) had a worse form, which is fixed |
-| A clock that is wrong through an asymmetric path to its time source gets only a warning | Not examined. [Refusing stopped healthy clusters](../design/clock-error-bound.md#checked-by-a-second-model) | |
+| A clock that is wrong through an asymmetric path to its time source gets only a warning | Confirmed. It is the drift of a region, and open. [The daemon reports the same for a distant source](../design/clock-error-bound.md#checked-by-a-second-model) | The expected failure `TestDriftOfARegionStillGivesAStaleRead`, with a bound of 90 ms |
 | A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | No bug on symmetric paths: a measured peer reports its neighbours' clocks. An asymmetric path hides such a breach of the bound, as it hides drift | `TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock` |
 | The clock quorum counts peers that do not serve | [Fixed](restarted-quorum-outvotes-serving-clock.md): it gave stale reads | `TestS2RestartedQuorumYieldsToTheOnlyServingClock` |
-| Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Not examined. `sendReply` still closes it beyond 64 MiB | |
+| Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Confirmed and open for `58R01`. No connection closes: a large reply is refused and repeated | On six processes, 120 of 150 clients that read rows of 4 MB from another region got `58R01`, while their replies waited for the link. Not counting the refusals as waits left 108. The expected failure is `TestLargeRemoteReadsStillGiveAFalseRefusal` |
 | Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | [Fixed](long-keys-fill-bulk-commit.md). Both repeated on real processes | `TestRunListsAFractionOfItsKeys` |
 | The foreign key check of a `DELETE` stops the inserts of the scanned table for seconds | Not examined. It is the [documented cost of a scan](../../docs/contention.md#scans) | |
 
