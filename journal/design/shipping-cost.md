@@ -29,6 +29,7 @@ Groups of one leader already shared one envelope per peer and tick. So the messa
 | Change | Gain by itself | Cost |
 | --- | --- | --- |
 | Only primary witnesses get entries every 20 ms. A node's syncs for witnesses are 10 ms apart, and those for backup witnesses share the global log's. A direct report takes one connection, since a second witness is its second path | 15 nodes: syncs 2,354 to 1,100; reports 3,251 to 821; writes between regions 15,377 to 13,485 | Region-durable checkouts: medians +1 to +3 ms, p99 +3 to +9 ms (111 to 151, against objectives of 130 to 170). Cross-region checkouts and price changes: within 5 ms |
+| A witness sends its reports to the two collectors in turn, each with the previous one. A collector's timer is the event loop's | 30 nodes at 200 checkouts a second: messages to collectors 2,286 to 1,580, and 810 to 531 when idle | Region-durable checkouts: p99 within 2 ms. While a failed collector that is also a primary witness still counts as reachable, they take up to 20 ms longer |
 | A leader that feeds more than two replicas with readers ships every 10 ms, as a busy one did | Shipments 8,209 to about 4,100 on 15 nodes. With the first change, 18,086 to 10,676 on 60 | Fresh remote reads take 3 ms longer, as they already did under load |
 | Unchanged disk progress is repeated every second; a witness without entries does not ask for checkpoints | 60 idle nodes: envelopes with progress only 2,221 to 894. The requests also kept heartbeats going between witnesses and standbys | A lost report of an idle node is repeated after 1 s instead of 0.2 |
 

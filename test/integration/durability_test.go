@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/server/servertest"
 )
 
@@ -76,6 +77,37 @@ func TestRegionDurabilityCostsOneRoundTripOnEveryPath(t *testing.T) {
 
 		servertest.Execute(t, local, "ALTER TABLE payments RESET (durability)")
 		expectRoundTrips(t, local, pay, "UPDATE 1", 0)
+	})
+}
+
+func TestRegionDurabilityDoesNotDependOnOneWitnessOrCollector(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// Only the nearest region has primary witnesses. With five nodes it has collectors.
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 5, GetRoundTrip: func(first, second string) time.Duration {
+			if first == "eu-west" || second == "eu-west" {
+				return 2 * durabilityRoundTrip
+			}
+			return durabilityRoundTrip
+		}})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE payments (id int PRIMARY KEY, total int) WITH (durability = 'region')")
+		servertest.WaitUntil(t, time.Minute, func() error {
+			_, err := connection.Exec(t.Context(), "INSERT INTO payments VALUES (1, 0)")
+			return err
+		})
+		const pay = "UPDATE payments SET total = total + 1 WHERE id = 1"
+		for _, node := range cluster.ListNodes("us-west") {
+			for range 50 {
+				servertest.Execute(t, connection, pay)
+			}
+			cluster.Isolate(node)
+			for range 10 {
+				// Without one collector, a report may have to wait for the next one. A backup witness would take 160 ms.
+				executeWithin(t, connection, durabilityRoundTrip+50*time.Millisecond+shipping.WitnessInterval, pay)
+			}
+			cluster.Network.Heal()
+		}
 	})
 }
 

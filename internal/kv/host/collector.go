@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
@@ -92,21 +93,29 @@ func (h *Host) selectCollectors(candidates []clusterid.NodeID) (collectors []clu
 }
 
 // sendToGlobalLeader sends acknowledgements on two paths: a write waits for the slowest holder, so
-// neither a lost packet nor a paused collector may delay them. The second path of a witness's report is the report of
-// another witness, unless both could depend on one collector.
+// neither a lost packet nor a paused collector may delay them.
 func (h *Host) sendToGlobalLeader(batch *leaderBatch) {
 	collectors := h.selectCollectors(h.getCollectorCandidates())
-	switch {
-	case collectors != nil:
-		payload := codec.Append(nil, batch)
-		for _, node := range collectors {
-			h.Transport.Send(node, transport.Control, protocol.MethodCollect, payload)
-		}
-	case batch.countMessages() == len(batch.witnessReports):
-		h.deliverBatch(batch, transport.Log)
-	default:
+	if collectors == nil {
 		h.deliverBatch(batch, transport.Log, transport.LogAlternate)
+		return
 	}
+	payload := codec.Append(nil, batch)
+	for _, node := range collectors {
+		h.Transport.Send(node, transport.Control, protocol.MethodCollect, payload)
+	}
+}
+
+// sendWitnessReports needs only one path, since another witness reports the same groups. Both may use one collector, so
+// the collectors take turns by sequence, and each also gets the reports of the previous turn.
+func (h *Host) sendWitnessReports(reports, previous []frontier.Report, sequence int) {
+	collectors := h.selectCollectors(h.getCollectorCandidates())
+	if collectors == nil {
+		h.deliverBatch(&leaderBatch{isAwaited: true, witnessReports: reports}, transport.Log)
+		return
+	}
+	batch := &leaderBatch{isAwaited: true, witnessReports: slices.Concat(reports, previous)}
+	h.Transport.Send(collectors[sequence%collectorCount], transport.Control, protocol.MethodCollect, codec.Append(nil, batch))
 }
 
 func (h *Host) collectBatch(received *leaderBatch) {
@@ -118,13 +127,22 @@ func (h *Host) collectBatch(received *leaderBatch) {
 		return
 	case received.isAwaited && !c.pending.isAwaited:
 		c.pending.isAwaited = true
-		time.AfterFunc(awaitedCollectionDelay, h.flushCollected)
+		h.scheduleFlushCollected(awaitedCollectionDelay)
 	case count == 0:
-		time.AfterFunc(collectionDelay, h.flushCollected)
+		h.scheduleFlushCollected(collectionDelay)
 	}
 	c.pending.acknowledgements = append(c.pending.acknowledgements, received.acknowledgements...)
 	c.pending.reports = append(c.pending.reports, received.reports...)
 	c.pending.witnessReports = append(c.pending.witnessReports, received.witnessReports...)
+}
+
+// scheduleFlushCollected uses a timer of the event loop, which wakes one thread instead of the runtime's three.
+func (h *Host) scheduleFlushCollected(delay time.Duration) {
+	h.Transport.GetScheduler().StartUrgentTask(func() {
+		if ctxtime.Sleep(h.ctx, delay) == nil {
+			h.flushCollected()
+		}
+	})
 }
 
 func (h *Host) flushCollected() {

@@ -24,6 +24,9 @@ func (h *Host) GetLoggedFrontier(region clusterid.RegionID) hlc.Timestamp {
 type localWitnesses struct {
 	mutex    sync.Mutex
 	progress frontier.Progress
+	// lastReports are those of the last of reportCount syncs.
+	lastReports []frontier.Report
+	reportCount int
 }
 
 // ReportWitnessSync reports the closed timestamps that one sync of this node's witness log has made durable. It neither
@@ -39,10 +42,13 @@ func (h *Host) ReportWitnessSync(synced []witness.Progress) {
 	if len(reports) == 0 {
 		return
 	}
-	h.witnesses.mutex.Lock()
-	h.witnesses.progress.AddReports(reports)
-	h.witnesses.mutex.Unlock()
-	h.sendToGlobalLeader(&leaderBatch{isAwaited: true, witnessReports: reports})
+	w := &h.witnesses
+	w.mutex.Lock()
+	w.progress.AddReports(reports)
+	previous, sequence := w.lastReports, w.reportCount
+	w.lastReports, w.reportCount = reports, sequence+1
+	w.mutex.Unlock()
+	h.sendWitnessReports(reports, previous, sequence)
 }
 
 // listWitnessReports returns the last report of each of this node's witnesses. They are repeated periodically, since
