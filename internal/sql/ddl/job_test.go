@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -104,7 +105,8 @@ func TestRefreshWaitsForAnIndexBuild(t *testing.T) {
 		servertest.Execute(t, refresher, `CREATE TABLE source AS SELECT 1 AS code;
 			CREATE MATERIALIZED VIEW t AS TABLE source; INSERT INTO source VALUES (2)`)
 		pausing.isArmed.Store(true)
-		go servertest.Execute(t, builder, "CREATE INDEX ON t (code)")
+		var build sync.WaitGroup
+		build.Go(func() { servertest.Execute(t, builder, "CREATE INDEX ON t (code)") })
 		synctest.Wait()
 		servertest.Execute(t, refresher, "SET lock_timeout = '2s'")
 		if _, err := refresher.Exec(t.Context(), "REFRESH MATERIALIZED VIEW t"); servertest.GetSQLState(err) != pgerrcode.LockNotAvailable {
@@ -112,6 +114,7 @@ func TestRefreshWaitsForAnIndexBuild(t *testing.T) {
 		}
 		time.AfterFunc(time.Second, func() { close(pausing.resumed) })
 		servertest.Execute(t, refresher, "REFRESH MATERIALIZED VIEW t")
+		build.Wait()
 		if count := servertest.QueryValue[int](t, refresher, "SELECT count(*) FROM t"); count != 2 || len(loadTable(t, store).Indexes) != 2 {
 			t.Errorf("got %d rows and %d indexes, expected 2 of each", count, len(loadTable(t, store).Indexes))
 		}
