@@ -55,7 +55,7 @@ unless a row says otherwise. "Not examined" means that nothing was run: the row 
 | Suspicion | Verdict | Evidence or test |
 | --- | --- | --- |
 | In the simulation's seeds 30088 and 110024, stock did not match the orders | Not reproduced, and not explained | Each passed once with 50 checkouts a second. The old checker [could produce both reports](../measurements/fault-simulation.md) |
-| One SQL history saw half of a commit after the global leader was killed | Not reproduced, and not explained | `TestSQLHistories` with only `kill` checked 7,173 histories in 8 seeds without a violation. The link to the fix 623dbf5 remains inferred |
+| One SQL history saw half of a commit after the global leader was killed | Not reproduced, and not explained | `TestSQLHistories` with only `kill` checked 7,173 histories in 8 seeds without a violation. With the fix 623dbf5 removed, it checked 3,361 in 16 seeds, also without one. So these runs cannot find that bug, and the link to it remains inferred |
 | A cursor returns a row that a leader with a slower clock committed just after `DECLARE` | Already fixed for cursors. [Fixed](portal-sees-later-commit.md) for portals with a row limit | `TestSuspendedQueryExcludesALaterCommitOfASlowerClock` |
 | A restart that a worker of `Apply` drops mixes two snapshots, and its error completes a shared `WITH` query | Fixed: [the restart](dropped-restart-loses-writes.md), [the error](shared-query-error-was-dropped.md) | `TestErrorOfASharedQueryOutlastsTheSubqueryThatMetIt`, and the tests of the first entry |
 | A range move hides a change from a read-only block, or a deletion before the row's first copy | [Fixed](move-hides-change-from-scan.md) | `TestS30MoveKeepsTheDeletionsThatPrecedeItsCopy`, and the tests of that entry |
