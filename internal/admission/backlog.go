@@ -3,13 +3,12 @@ package admission
 import "time"
 
 // The backlog of a stall shrinks, and that of an overload grows, or stays once all clients wait. So a backlog is
-// sustained if it has grown by minBacklogGrowth between two checks, or at check maxBacklogCheckCount. That state
-// ends after recoveryTime without a backlog: near saturation half of the passes leave none, but no burst could drain.
+// sustained once its peak in one backlogInterval has reached minSustainedRatio times that of the interval before. That
+// state ends after recoveryTime without a backlog: near saturation half of the passes leave none, but no burst could drain.
 const (
-	backlogCheckInterval = 500 * time.Millisecond
-	minBacklogGrowth     = 1.25
-	maxBacklogCheckCount = 4
-	recoveryTime         = time.Second
+	backlogInterval   = 500 * time.Millisecond
+	minSustainedRatio = 0.95
+	recoveryTime      = time.Second
 )
 
 // backlogTracker tells a sustained overload from a burst.
@@ -17,9 +16,9 @@ type backlogTracker struct {
 	isSustained bool
 	// lastBacklogAt is the time of the last pass that left waiters over.
 	lastBacklogAt time.Time
-	// These describe the current backlog. nextCheckAt is zero if there is none.
-	nextCheckAt                    time.Time
-	checkCount, checkedWaiterCount int
+	// These describe the current backlog. intervalEnd is zero if there is none.
+	intervalEnd                  time.Time
+	peakCount, previousPeakCount int
 }
 
 // recordPass takes the number of waiters that a pass has left over.
@@ -29,13 +28,15 @@ func (b *backlogTracker) recordPass(waiterCount int) {
 		*b = backlogTracker{isSustained: b.isSustained && now.Sub(b.lastBacklogAt) < recoveryTime, lastBacklogAt: b.lastBacklogAt}
 		return
 	}
-	b.lastBacklogAt = now
-	if b.nextCheckAt.IsZero() {
-		b.nextCheckAt = now.Add(backlogCheckInterval)
-	} else if !now.Before(b.nextCheckAt) {
-		hasGrown := b.checkCount > 0 && float64(waiterCount) >= minBacklogGrowth*float64(b.checkedWaiterCount)
-		b.nextCheckAt, b.checkCount, b.checkedWaiterCount = now.Add(backlogCheckInterval), b.checkCount+1, waiterCount
-		b.isSustained = b.isSustained || hasGrown || b.checkCount >= maxBacklogCheckCount
+	b.lastBacklogAt, b.peakCount = now, max(b.peakCount, waiterCount)
+	if !now.Before(b.intervalEnd) {
+		if b.previousPeakCount > 0 && float64(b.peakCount) >= minSustainedRatio*float64(b.previousPeakCount) {
+			b.isSustained = true
+		}
+		if !b.intervalEnd.IsZero() {
+			b.previousPeakCount, b.peakCount = b.peakCount, 0
+		}
+		b.intervalEnd = now.Add(backlogInterval)
 	}
 }
 

@@ -56,9 +56,9 @@ type Resource struct {
 type Controller struct {
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
-	// isSustained is that of the current overload's backlogTracker.
-	isSustained atomic.Bool
-	waiterAdded chan struct{}
+	// isSustained is that of the current overload's backlogTracker, and hasStandingQueue that of its quotaSizer.
+	isSustained, hasStandingQueue atomic.Bool
+	waiterAdded                   chan struct{}
 
 	mutex sync.Mutex
 	queue fairQueue
@@ -98,6 +98,7 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 		c.isSustained.Store(backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
 		sizer.recordPass(queueDelay, waiterCount > 0)
+		c.hasStandingQueue.Store(sizer.hasStandingQueue())
 		if waiterCount > 0 {
 			continue
 		}

@@ -165,8 +165,16 @@ type Ticket struct {
 // IsPending reports whether the transaction has yet to be admitted for the peers that it needs.
 func (t *Ticket) IsPending() bool { return t.gateway != nil }
 
-// IsPeerOverloaded reports whether WaitForPeer may wait for node. The ticket must be pending.
-func (t *Ticket) IsPeerOverloaded(node clusterid.NodeID) bool { return t.gateway.findPeer(node) != nil }
+// PrefersPeer reports whether a request should go to alternative instead of node, because only node has a standing
+// queue. The ticket must be pending.
+func (t *Ticket) PrefersPeer(alternative, node clusterid.NodeID) bool {
+	return t.gateway.hasStandingQueue(node) && !t.gateway.hasStandingQueue(alternative)
+}
+
+func (g *Gateway) hasStandingQueue(node clusterid.NodeID) bool {
+	p := g.findPeer(node)
+	return p != nil && p.hasStandingQueue.Load()
+}
 
 // WaitForPeer returns once the transaction may send requests to node, or fails like Controller.Wait. The ticket must
 // be pending.

@@ -38,6 +38,17 @@ func TestTransactionWaitsOnlyForPeersThatItNeeds(t *testing.T) {
 	}
 }
 
+func TestOnlyAPeerWithAStandingQueueIsAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := admission.NewGateway()
+		admissiontest.OverloadPeers(t, gateway, []clusterid.NodeID{2, 3}, nil)
+		ticket, err := gateway.Admit(t.Context(), admission.Read)
+		if err != nil || !ticket.PrefersPeer(4, 2) || ticket.PrefersPeer(3, 2) || ticket.PrefersPeer(5, 4) {
+			t.Errorf("error %v; expected node 4, but not node 3, to replace node 2, and no node to replace node 4", err)
+		}
+	})
+}
+
 func TestPeerWithoutQueueNeedsNoTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, recoveryTime := admission.NewGateway(), time.Now().Add(time.Second)

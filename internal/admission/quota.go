@@ -35,13 +35,15 @@ func newQuotaSizer(resource *Resource) *quotaSizer { return &quotaSizer{resource
 
 func (s *quotaSizer) getQuota() int { return int(s.scale * float64(getBaseQuota())) }
 
+func (s *quotaSizer) hasStandingQueue() bool { return s.latePassCount >= minLatePassCount }
+
 func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
 	toleratedDelay := s.resource.ToleratedDelay
 	if s.resource.IsSaturated != nil && s.resource.IsSaturated() {
 		toleratedDelay = targetQueueDelay
 	}
 	if queueDelay > toleratedDelay {
-		if s.latePassCount++; s.latePassCount >= minLatePassCount {
+		if s.latePassCount++; s.hasStandingQueue() {
 			s.scale = max(s.scale/growthFactor, 1)
 		}
 	} else if s.latePassCount = 0; hasBacklog {

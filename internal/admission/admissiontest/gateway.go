@@ -15,8 +15,8 @@ import (
 // PassDuration is the queue delay of an overloaded peer.
 const PassDuration = time.Second
 
-// OverloadPeers runs gateway until the test ends, and returns early in a pass whose quotas for peers are used up.
-// leaders lists the nodes that lead a group.
+// OverloadPeers runs gateway until the test ends, and returns early in a pass. peers then have standing queues,
+// and their quotas are used up. leaders lists the nodes that lead a group.
 func OverloadPeers(t testing.TB, gateway *admission.Gateway, peers, leaders []clusterid.NodeID) {
 	ctx := t.Context()
 	go gateway.Run(ctx, admission.GatewayConfig{
@@ -28,7 +28,8 @@ func OverloadPeers(t testing.TB, gateway *admission.Gateway, peers, leaders []cl
 		},
 		IsLeader: func(node clusterid.NodeID) bool { return slices.Contains(leaders, node) },
 	})
-	time.Sleep(3*PassDuration + PassDuration/5)
+	// Detection takes three probes and a standing queue four passes. An interval of 100 ms precedes each of those five steps.
+	time.Sleep(7*PassDuration + 550*time.Millisecond)
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
 	ticket, err := gateway.Admit(ctx, admission.Read)

@@ -23,7 +23,7 @@ func (t *transaction) admitReads(ctx context.Context, calls []*call) error {
 		}
 		t.statement.Admission = admission.Ticket{}
 		node := t.gateway.router.FindLeader(c.Group)
-		if c.Follower != 0 && ticket.IsPeerOverloaded(c.Follower) && !ticket.IsPeerOverloaded(node) {
+		if c.Follower != 0 && ticket.PrefersPeer(node, c.Follower) {
 			c.Follower = 0
 		}
 		switch {
@@ -31,6 +31,9 @@ func (t *transaction) admitReads(ctx context.Context, calls []*call) error {
 		case c.Follower != 0:
 			node = c.Follower
 		case c.Nearby != nil:
+			if nodes := c.Nearby.Nodes; len(nodes) > 1 && ticket.PrefersPeer(nodes[1], nodes[0]) {
+				nodes[0], nodes[1] = nodes[1], nodes[0]
+			}
 			node = c.Nearby.Nodes[0]
 		}
 		if err := ticket.WaitForPeer(ctx, node); err != nil {
