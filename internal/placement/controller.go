@@ -47,7 +47,7 @@ type Policy struct {
 	IdleTimeout time.Duration
 	// MaxRangeBytes and MaxGroupBytes are the sizes on disk above which a range or a group is divided.
 	MaxRangeBytes, MaxGroupBytes uint64
-	// MinSpreadBytes is the least size of a group that is created only to use more nodes.
+	// MinSpreadBytes is the least size of a group that is created only to use more nodes (countWorthwhileSets).
 	MinSpreadBytes uint64
 	// MeasureBusyTime returns the cumulative time per processor that was not spare. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration

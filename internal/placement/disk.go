@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"regionsql/internal/clusterid"
@@ -43,7 +44,7 @@ func (a *allocator) getGroupBytes(group *topology.Group) (byteCount uint64) {
 // balanceData takes at most one step towards groups of a bounded size on evenly filled disks.
 func (p *planner) balanceData(loads regionLoad, isIdle bool) {
 	slices.SortStableFunc(loads, func(a, b *nodeLoad) int { return cmp.Compare(a.diskBytes, b.diskBytes) })
-	if !p.moveFromFullDisk(loads) && !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle {
+	if !p.moveFromFullDisk(loads) && !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle && !p.gatherLeaders() {
 		p.combineSmallGroups()
 	}
 }
@@ -98,7 +99,7 @@ func (p *planner) divideLargeGroup(loads regionLoad) bool {
 		index := slices.IndexFunc(loads, func(load *nodeLoad) bool { return p.hasDiskSpace(load.node, size) })
 		if p.isStable(group) && size > p.MaxGroupBytes && len(loads) > len(group.Voters) && index >= 0 {
 			p.divisions = append(p.divisions, division{
-				keysRequest{group: group.ID}, 50, loads[index].node, "it is too large",
+				keysRequest{group: group.ID}, 50, p.findSetLeader(loads[index].node, size), "it is too large",
 			})
 			return true
 		}
@@ -106,15 +107,31 @@ func (p *planner) divideLargeGroup(loads regionLoad) bool {
 	return false
 }
 
-// combineSmallGroups moves one span from a small group to an older small group of its partition.
+// findSetLeader returns the leader of a group in which node votes, or else node. A group with that leader gets the same
+// followers, read replicas and witnesses, so a region has as many leaders and streams whatever the amount of its data.
+func (p *planner) findSetLeader(node clusterid.NodeID, byteCount uint64) clusterid.NodeID {
+	for _, group := range p.listHomeGroups() {
+		if slices.Contains(group.Voters, node) && p.isStable(group) && p.haveDiskSpace(group.Voters, byteCount) {
+			return group.Voters[0]
+		}
+	}
+	return node
+}
+
+// combineSmallGroups moves one span from a small group to the smallest older group of its partition.
 func (p *planner) combineSmallGroups() {
 	groups := slices.DeleteFunc(p.listHomeGroups(), func(group *topology.Group) bool { return !p.isStable(group) })
+	sizes := map[clusterid.GroupID]uint64{}
+	for _, group := range groups {
+		sizes[group.ID] = p.getGroupBytes(group)
+	}
 	for _, entry := range p.view.Directory {
 		source := p.view.Groups[entry.Group]
-		for _, target := range groups[:max(0, slices.Index(groups, source))] {
-			if target.Partition == source.Partition &&
-				p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 &&
-				!p.isNeededForSpread(source) && p.haveDiskSpace(target.Voters, p.getGroupBytes(source)) {
+		targets := slices.Clone(groups[:max(0, slices.Index(groups, source))])
+		slices.SortStableFunc(targets, func(a, b *topology.Group) int { return cmp.Compare(sizes[a.ID], sizes[b.ID]) })
+		for _, target := range targets {
+			if target.Partition == source.Partition && sizes[source.ID]+sizes[target.ID] < p.MaxGroupBytes/2 &&
+				!p.isNeededForSpread(source) && p.haveDiskSpace(target.Voters, sizes[source.ID]) {
 				p.addMove(entry.Span, target, "both are small and the region is idle")
 				return
 			}
@@ -122,10 +139,30 @@ func (p *planner) combineSmallGroups() {
 	}
 }
 
-// isNeededForSpread reports whether spreading could create group again after its removal.
+// isNeededForSpread reports whether spreading could create group again after its removal, if the rows doubled.
 func (p *planner) isNeededForSpread(group *topology.Group) bool {
-	others := slices.DeleteFunc(p.listPartitionGroups(group.Partition), func(other *topology.Group) bool {
-		return other == group
-	})
-	return p.getGroupBytes(group) >= p.MinSpreadBytes/2 && len(p.listFreeNodes(others)) >= p.view.VoterCount
+	groups := p.listPartitionGroups(group.Partition)
+	others := slices.DeleteFunc(slices.Clone(groups), func(other *topology.Group) bool { return other == group })
+	var totalBytes uint64
+	for _, member := range groups {
+		totalBytes += p.getGroupBytes(member)
+	}
+	return p.getGroupBytes(group) >= p.MinSpreadBytes/2 && len(p.listFreeNodes(others)) >= p.view.VoterCount &&
+		p.countVoterSets(others) < countWorthwhileSets(2*totalBytes, p.MinSpreadBytes)
+}
+
+// gatherLeaders gives groups with the same voters the leader of the oldest, so that they share its messages and syncs.
+func (p *planner) gatherLeaders() (isChanged bool) {
+	leaders := map[string]clusterid.NodeID{}
+	for _, group := range p.listHomeGroups() {
+		if !p.isStable(group) {
+			continue
+		}
+		voters := fmt.Sprint(slices.Sorted(slices.Values(group.Voters)))
+		if leaders[voters] = cmp.Or(leaders[voters], group.Voters[0]); leaders[voters] != group.Voters[0] {
+			p.moveLeader(group, leaders[voters], "idle")
+			isChanged = true
+		}
+	}
+	return isChanged
 }

@@ -68,7 +68,8 @@ func countWrites(cluster *servertest.Cluster) (counts []uint64) {
 func TestManyNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		regions := []string{"us-east", "us-west", "eu-west", "sa-east", "ap-northeast"}[:*regionCount]
-		cluster := startCluster(t, servertest.Options{Regions: regions, NodesPerRegion: *nodesPerRegion}, placement.Policy{MinSpreadBytes: 4 << 10})
+		policy := placement.Policy{MinSpreadBytes: 1} // The rows use all voter sets, as a large table's do.
+		cluster := startCluster(t, servertest.Options{Regions: regions, NodesPerRegion: *nodesPerRegion}, policy)
 		connection := cluster.Connect(2)
 		servertest.Execute(t, connection, `CREATE TABLE counters (region text, id int, total int, filler text, PRIMARY KEY (region, id))
 			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 2)`)

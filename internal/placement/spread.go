@@ -11,7 +11,7 @@ import (
 	"regionsql/internal/topology"
 )
 
-// A voter set is VoterCount nodes in different zones. Spreading gives every voter set of a region one
+// A voter set is VoterCount nodes in different zones. Spreading gives voter sets of a region one
 // group of each partition, with one leader for all of them, as in a region of the minimum size. So the
 // number of a node's logs and replication peers does not grow with the region, and the rows are
 // distributed before load arrives, while copying them is cheap.
@@ -19,6 +19,17 @@ import (
 // minSpreadPercent is the least share of a partition that is worth moving: each of its groups gains
 // a directory entry.
 const minSpreadPercent = 20
+
+// countWorthwhileSets returns the number of voter sets over which a partition of totalBytes is spread without load.
+// Each further leader adds streams to other regions and shrinks every gateway's batches, and a small group is quickly
+// divided once it is busy. So the least size of a group is minBytes up to three sets, and then grows quadratically.
+func countWorthwhileSets(totalBytes, minBytes uint64) int {
+	for count := uint64(2); ; count++ {
+		if factor := max(count-2, 1); totalBytes/count < factor*factor*minBytes {
+			return int(count - 1)
+		}
+	}
+}
 
 // spreadPlan holds the remaining moves of one partition. It exists only in the coordinator's memory;
 // a successor plans again for the voter sets that are still free.
@@ -61,6 +72,17 @@ func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []clusterid.Nod
 	return nodes
 }
 
+// countVoterSets returns the number of voter sets that the voters of groups would fill, which is at least 1.
+func (p *planner) countVoterSets(groups []*topology.Group) int {
+	voters := map[clusterid.NodeID]bool{}
+	for _, group := range groups {
+		for _, node := range group.Voters {
+			voters[node] = true
+		}
+	}
+	return max(1, len(voters)/p.view.VoterCount)
+}
+
 // listSpreadInputs describes the stable partitions that have free voter sets. It omits those whose
 // new groups would be too large, which spread by whole replicas (disk.go).
 func (p *planner) listSpreadInputs() map[kvkey.Partition]spreadInput {
@@ -72,14 +94,10 @@ func (p *planner) listSpreadInputs() map[kvkey.Partition]spreadInput {
 			continue
 		}
 		input := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}
-		voters := map[clusterid.NodeID]bool{}
 		for _, group := range groups {
 			input.diskBytes += p.getGroupBytes(group)
-			for _, node := range group.Voters {
-				voters[node] = true
-			}
 		}
-		input.usedSetCount = max(1, len(voters)/p.view.VoterCount)
+		input.usedSetCount = p.countVoterSets(groups)
 		if input.shouldRebalance() &&
 			input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
 			inputs[partition] = input
@@ -97,7 +115,7 @@ func (s spreadInput) differsFrom(earlier spreadInput) bool {
 }
 
 // buildSpreadPlan takes the same share from the end of each group, and divides the sum evenly among
-// as many free voter sets as get minBytes each. groupKeys holds each group's keys, weighted by size.
+// as many free voter sets as countWorthwhileSets allows. groupKeys holds each group's keys, weighted by size.
 func buildSpreadPlan(
 	view *topology.Topology, input spreadInput, groupKeys []weightedKeys, minBytes uint64,
 ) (plan spreadPlan) {
@@ -105,7 +123,7 @@ func buildSpreadPlan(
 	for _, keys := range groupKeys {
 		totalBytes += keys.sumWeights()
 	}
-	input.freeSetCount = min(input.freeSetCount, int(totalBytes/int64(minBytes))-input.usedSetCount)
+	input.freeSetCount = min(input.freeSetCount, countWorthwhileSets(uint64(totalBytes), minBytes)-input.usedSetCount)
 	if !input.shouldRebalance() {
 		return plan
 	}

@@ -62,7 +62,7 @@ func checkEvenSpread(t *testing.T, view *topology.Topology, partition kvkey.Part
 
 func TestPartitionsSpreadOverSharedVoterSets(t *testing.T) {
 	orders, stock := kvkey.Partition{Home: 1}, kvkey.Partition{Home: 1, Class: 2}
-	view, roundCount := spreadUntilDone(buildTopology(2, 60, orders, stock), 1<<20)
+	view, roundCount := spreadUntilDone(buildTopology(2, 60, orders, stock), 2<<20)
 	checkEvenSpread(t, view, orders, 20)
 	checkEvenSpread(t, view, stock, 20)
 	voterSets := map[clusterid.NodeID][]clusterid.NodeID{}
@@ -98,8 +98,81 @@ func TestAddedVoterSetTakesRowsFromEveryGroup(t *testing.T) {
 
 func TestSmallPartitionUsesFewVoterSets(t *testing.T) {
 	partition := kvkey.Partition{Home: 1}
-	for keyBytes, groupCount := range map[int64]int{0: 1, 100: 1, 1000: 4} {
+	for keyBytes, groupCount := range map[int64]int{0: 1, 100: 1, 1000: 3, 10_000: 5, 150_000: 10} {
 		view, _ := spreadUntilDone(buildTopology(1, 60, partition), keyBytes)
 		checkEvenSpread(t, view, partition, groupCount)
+	}
+}
+
+func TestIdleRegionCombinesGroupsOfSmallPartition(t *testing.T) {
+	view, _ := spreadUntilDone(buildTopology(1, 60, kvkey.Partition{Home: 1}), 2<<20)
+	for groupBytes, isMoveExpected := range map[uint64]bool{1 << 20: true, 30 << 20: false} {
+		p := newConvergedPlanner(view, groupBytes)
+		if p.combineSmallGroups(); (len(p.changes) > 0) != isMoveExpected {
+			t.Errorf("20 groups of %d bytes led to the changes %v", groupBytes, p.reasons)
+		}
+	}
+}
+
+func TestIdleRegionGathersLeadersOfEachVoterSet(t *testing.T) {
+	view, _ := spreadUntilDone(buildTopology(1, 6, kvkey.Partition{Home: 1}, kvkey.Partition{Home: 1, Class: 2}), 1<<20)
+	p := newConvergedPlanner(view, 0)
+	p.moveLeader(view.Groups[3], view.Groups[3].Voters[1], "busy")
+	for isIdle, expectedLeaderCount := range map[bool]int{false: 3, true: 2} {
+		balancing := newConvergedPlanner(p.view, 30<<20)
+		if balancing.planBalancing(regionLoad{{node: 1}}, isIdle); countLeaders(balancing) != expectedLeaderCount {
+			t.Errorf("%d leaders with isIdle=%t, expected %d", countLeaders(balancing), isIdle, expectedLeaderCount)
+		}
+	}
+}
+
+func countLeaders(p *planner) int {
+	leaders := map[clusterid.NodeID]bool{}
+	for _, group := range p.listHomeGroups() {
+		leaders[group.Voters[0]] = true
+	}
+	return len(leaders)
+}
+
+// countStreams returns the number of pairs of a leader and another node that gets one of its logs.
+func countStreams(p *planner) int {
+	streams := map[[2]clusterid.NodeID]bool{}
+	for _, group := range p.listHomeGroups() {
+		for _, node := range slices.Concat(group.Voters[1:], group.ReadReplicas, group.Standbys, group.Witnesses) {
+			streams[[2]clusterid.NodeID{group.Voters[0], node}] = true
+		}
+	}
+	return len(streams)
+}
+
+func TestGrowthOfDataAddsNoLeadersOrStreams(t *testing.T) {
+	const groupCount = 60
+	view, _ := spreadUntilDone(buildTopology(5, 12, kvkey.Partition{Home: 1, Class: 2}), 1<<20)
+	p := newConvergedPlanner(view, 9<<30)
+	expectedLeaderCount, expectedStreamCount := countLeaders(p), countStreams(p)
+	for len(p.listHomeGroups()) < groupCount {
+		var loads regionLoad
+		for _, node := range p.view.ListRegionNodes(1) {
+			load := &nodeLoad{node: node.ID}
+			for _, group := range p.listHomeGroups() {
+				// Each voter of a group stores a little less than the one before it, so a follower is the emptiest node.
+				if index := slices.Index(group.Voters, node.ID); index >= 0 {
+					load.diskBytes += uint64(100 - index)
+				}
+			}
+			loads = append(loads, load)
+		}
+		p.balanceData(loads, false)
+		p.findOrAddTarget(p.view.Groups[p.divisions[0].request.group], p.divisions[0].leader)
+		p = newConvergedPlanner(p.view, 9<<30)
+	}
+	checkReplicaRules(t, p.view)
+	if countLeaders(p) != expectedLeaderCount || countStreams(p) != expectedStreamCount {
+		t.Errorf("%d leaders and %d streams, expected %d and %d", countLeaders(p), countStreams(p), expectedLeaderCount, expectedStreamCount)
+	}
+	for node, report := range p.reports {
+		if expected := groupCount / expectedLeaderCount; len(report.Replicas) > expected+2 {
+			t.Errorf("node %d has %d replicas, expected about %d", node, len(report.Replicas), expected)
+		}
 	}
 }

@@ -87,3 +87,26 @@ the receiver, so nodes that share processors exchange nothing. A busy node with 
 transfers all of its leaderships to one follower, and copies no rows for it. It gets load back only once it has the capacity again, which needs no timer.
 
 A node could instead have declared itself degraded, as [for a slow network](slow-leaders.md). It cannot tell whether its followers are as starved, and on shared processors all are.
+
+## Few leaders
+
+The messages between regions follow the pairs of a leader and a receiving node, and a gateway's batches shrink with the number of leaders that it calls. Three rules raised that number without need.
+
+| Was | Is |
+| --- | --- |
+| Every voter set got a group from 128 KiB, so 400,000 products made 200 groups on 300 nodes | Beyond three sets the least size of a group grows with the square of their number |
+| Half of a large group went to a new group that the emptiest node led, usually a follower | The leader of that node's set leads it, with the same followers, read replicas and witnesses |
+| Leaders that had moved within a set stayed apart | An idle region gathers them before it combines groups |
+
+Five regions of 36 nodes in virtual time, with one table of 8,000 rows per region, two read replicas, and the threshold scaled to 4 KiB. The load is that of `TestManyNodes`, 625 commits a second. One run each.
+
+| | Regional groups | Socket writes a second, idle | Under load |
+| --- | --- | --- | --- |
+| Every set | 60 | 73,500 | 163,900 |
+| By size | 25 | 53,700 | 115,500 |
+
+In the planner's test, 60 groups of a region of 12 nodes have 4 leaders and 40 streams instead of 8 and 80. The cost is that a small table in a large region needs divisions by load
+before it can use every set, about 15 s for each doubling. That was not measured again. A table of 4 million stock rows should still use at least the six sets that the peak needs.
+
+Not built: fewer sets at the peak, where nodes already used 2.2 of their 5 processors and a leader with twice the requests would leave no margin for stolen time; and giving
+each partition its own sets, which halves the groups but assumes that the partitions have equal loads.
