@@ -153,3 +153,6 @@ Not built: admission at the leader, where refusals would cost the saturated node
 A peer's queue counts only the transactions that need it, so the followers sent the leader more. Its own passes then took up to 100 ms, and so did each round of its refusals.
 The smaller quota also capped the refusals at that queue, and cheap reads displaced checkouts, which fell to 74%. The chosen variant keeps the earlier behaviour only where the gateway has no
 spare processor anyway. Refusals in the first two seconds of an overload are later than they were, by design.
+
+With stolen time imitated by signals, nine nodes were each stopped for 5 to 35 ms, a quarter of the time, and rarely for 250 ms. At 3,000 checkouts a second on 12 cores, in one run each,
+28 refusals became none, and the median checkout fell from 156 to 83 ms.
