@@ -29,7 +29,7 @@ Serializability never depended on the bound: the prepare takes the hold and chec
 
 **What a client can notice.** Let another transaction empty the row after the block's read and before its `UPDATE`. The `UPDATE` used to report 0 rows. It now reports 1, which is true at the snapshot,
 and the `COMMIT` fails with `40001`, as it already did if the row was emptied just after the `UPDATE`. PostgreSQL fails that `UPDATE` with `40001`. To keep this rare, the earlier read
-serves only in a block's first 50 ms. It does not serve after an exact lock, whose previous holder the update must follow.
+serves only in a block's first 250 ms, which covers a checkout on overloaded machines. It does not serve after an exact lock, whose previous holder the update must follow.
 
 Until cluster version 6 is active, no hold is deferred.
 

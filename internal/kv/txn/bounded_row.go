@@ -23,7 +23,7 @@ import (
 const (
 	// maxBoundedRowAge is the age of a transaction after which an update reads its row again. It limits the concurrent
 	// commits that the update does not notice, any of which could fail the transaction's commit.
-	maxBoundedRowAge = 50 * time.Millisecond
+	maxBoundedRowAge = 250 * time.Millisecond
 	maxKeptRowBytes  = 1 << 10
 )
 

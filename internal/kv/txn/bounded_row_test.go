@@ -121,7 +121,7 @@ func TestS26DeviationOfAGlobalIntentNeedsTheGlobalLog(t *testing.T) {
 func TestUpdateReadsItsRowAgainAfterALockOrADelay(t *testing.T) {
 	for name, continueBlock := range map[string]func(*client){
 		"lock":  func(buyer *client) { buyer.put(laterKey, 1) },
-		"delay": func(*client) { time.Sleep(60 * time.Millisecond) },
+		"delay": func(*client) { time.Sleep(300 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeepStock(t, func(c *testCluster) {
