@@ -33,6 +33,7 @@
 | [Escrow for joins and key lists](escrow-for-joins.md) | Holds for a checkout in one statement |
 | [Deferred holds and repeated scans](deferred-holds.md) | Removing the round trips of a checkout, and why no cache of scarce rows |
 | [Deferring a hold from a bound on its counter](bounded-counters.md) | The calls of a checkout by kind, and updates that make none |
+| [Reads that a follower will refuse](follower-refusals.md) | Sending the queries of hot rows straight to the leader |
 | [50,000 reservations a second on five rows](flash-sale.md) | The limits of one leader, and combining equal updates |
 | [SKIP LOCKED under serializability](skip-locked.md) | Job queues whose workers do not conflict |
 | [Table and advisory locks](table-and-advisory-locks.md) | `LOCK TABLE` without a message in ordinary statements |

@@ -51,3 +51,29 @@ The same command with 3 s per count, on 6 server cores of an otherwise idle mach
 | --- | --- | --- | --- | --- |
 | ee1abb80, before the ticks | 3,421 (2,982 to 3,918) | 9,774 (9,605 to 10,495) | 20,095 (19,397 to 22,893) | 40,706 (32,394 to 40,721) |
 | 8669a5f7, with both rules | 3,668 (3,562 to 3,702) | 10,739 (10,376 to 11,549) | 25,240 (20,679 to 25,376) | 43,795 (42,689 to 45,173) |
+
+## Earlier batches for checkouts
+
+With zones a checkout waits 3.6 ms for the last of its groups' ticks. We expected that skipping that wait, for blocks or only for transactions that are already old, would buy a higher rate. **It did not, and nothing was kept.**
+Cells have the CPU ms per checkout, and its median and p99 at the gateway, in each rotation. The first table ran on a shared machine. The others ran on an otherwise idle one, and include
+[bounded counters](bounded-counters.md). The last omits one overloaded run of each setup.
+
+| Nine nodes with zones, 1,400/s | One run |
+| --- | --- |
+| Ticks | 4.15, 12.8, 27.6 |
+| A block's prepare starts a batch 2.5 ms after the last; 1.2 ms | 4.32, 11.4, 23.4; 4.37, 10.7, 22.1 |
+
+| A prepare waits only 16 queue delays | Nine nodes with zones, 1,900/s | Five regions with zones, 3,900/s | Five regions, 4,800/s |
+| --- | --- | --- | --- |
+| Never | 3.39, 13.4, 22.9; 3.34, 13.1, 21.6 | 3.47, 12.7, 26.9; 3.39, 13.1, 26.1 | 2.78, 9.1, 17.8; 2.71, 8.5, 15.8 |
+| If its transaction is 5 ms old | 3.70, 11.4, 20.4; 3.46, 10.9, 19.4 | 3.52, 11.8, 28.1; 3.48, 12.3, 25.7 | 2.80, 8.0, 16.0; 2.75, 7.7, 15.6 |
+| If it is 8 ms old | 3.55, 12.5, 20.4; 3.32, 12.2, 19.7 | 3.53, 12.7, 25.1; 3.46, 12.6, 27.9 | 2.79, 8.6, 18.9; 2.75, 8.2, 17.1 |
+| The same with 4 queue delays, and ticks of 10 ms | 3.45, 14.0, 22.6; 3.31, 14.0, 21.8 | 3.48, 12.8, 24.9; 3.45, 12.9, 27.1 | 2.76, 9.5, 18.2; 2.70, 9.2, 18.5 |
+
+| The rule of 8 ms, for local prepares only | Nine nodes with zones, 2,100/s | Five regions with zones, 3,900/s |
+| --- | --- | --- |
+| Without | 3.26, 13.7, 21.8; 3.30, 14.7, 25.6 | 3.21, 11.8, 20.4; 3.37, 14.4, 34.7 |
+| With | 3.37, 13.0, 21.8; 3.33, 14.2, 36.6 | 3.30, 11.1, 19.0; 3.43, 13.9, 33.2 |
+
+The median falls by about 0.6 ms, for 1 to 3% more CPU time. Near the highest rate the tail is queueing for processors, which more batches lengthen, and product pages miss their objective together with the checkouts.
+Conversely, ticks of 10 ms saved under 2% against the same rule with ticks of 5 ms. So batches and their syncs are no longer a large cost on a busy node.

@@ -35,14 +35,19 @@ Until cluster version 6 is active, no hold is deferred.
 
 ## Results
 
-A [rotation](tail-latency.md#method) of 500 ms with a prototype that used the earlier read without a bound, in the run above, on a shared machine. Latencies are those at the gateway.
+[Rotations](tail-latency.md#method) of 25 s on an otherwise idle 32-core machine. Each cell is without and with the change. Latencies are those at the gateway.
 
-| | Writes between nodes | CPU per checkout, ms | Checkout p50, ms | p99 |
-| --- | --- | --- | --- | --- |
-| Before | 37.3 | 4.15 | 12.8 | 27.6 |
-| With the earlier read | 33.9 | 4.04 | 11.9 | 20.1 |
+| Setup and rate | The host withheld | Writes between nodes | CPU per checkout, ms | Checkout p50, ms | p99 | Over 25 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `nine-nodes-zones 2100` | 0.1 s | 33.5, 30.4 | 3.43, 3.27 | 15.8, 13.3 | 27.3, 21.4 | 2.3%, 0.1% |
+| | 1.6 s | 32.5, 28.7 | 3.40, 3.23 | 17.2, 14.7 | 55.1, 32.7 | 13%, 3.9% |
+| | 73 s | 12.3, 11.7 | Overloaded | | | 93%, 93% |
+| `five-regions-zones 3900` | 0.6 s | 12.5, 12.0 | 3.30, 3.21 | 12.3, 11.8 | 23.5, 20.4 | 0.4%, 0.3% |
+| | 11 s | 12.0, 11.7 | 3.41, 3.37 | 15.4, 14.4 | 42.6, 34.7 | 11%, 5.9% |
+| | 5.7 s | 11.9, 11.1 | 3.53, 3.46 | 16.9, 16.3 | 54.6, 104 | 19%, 19% |
 
-With three nodes in a region the follower is the gateway itself, so only the 0.25 real holds per checkout disappear.
+On nine nodes the `UPDATE`s' calls fell from 2.2 per checkout to 0.02. The bound alone, without the earlier read, leaves 1.8. With three nodes in a region the follower is the gateway itself, so only
+0.35 real holds disappear. In the overloaded run, blocks outlasted the 250 ms and followers had no lease, so 1.35 real holds remained.
 
 ## Not built
 

@@ -136,6 +136,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		s.transaction.SetPartitioned(slices.ContainsFunc(calls, s.isPartitioned))
 		var failed *Call
 		for _, c := range calls {
+			s.router.recordFollowerResponse(c)
 			s.updateNextNode(c)
 			if options.ResolveResponse != nil && c.IsUnanswered() {
 				resolutionCtx, endWait := s.BeginWait(options.AttemptContext, s.GetOutcomeDeadline())

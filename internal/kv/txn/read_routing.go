@@ -42,7 +42,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 	if read.UncertaintyLimit > read.Timestamp {
 		read.ObservedTimestamp = t.snapshot.findObservedTimestamp(c.Group)
 		if read.SuitsFollower() {
-			c.Follower = t.gateway.router.FindZoneFollower(c.Group)
+			c.Follower = t.gateway.router.PickFollower(read)
 		}
 		return
 	}
