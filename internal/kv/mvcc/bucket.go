@@ -15,8 +15,7 @@ import (
 const (
 	bucketWidth          = hlc.Timestamp(50 * time.Millisecond)
 	versionOverheadBytes = 448
-	// maxSpareBuckets and maxReusedEntries bound the memory that flushes keep for reuse.
-	maxSpareBuckets  = 4
+	// maxReusedEntries bounds the memory of a list that a flush keeps for reuse.
 	maxReusedEntries = 16 << 10
 )
 
@@ -103,7 +102,8 @@ func (t *Table) addToBucket(row *history, write *protocol.Write, timestamp hlc.T
 
 func getBucketEnd(index int64) hlc.Timestamp { return hlc.Timestamp(index) * bucketWidth }
 
-// removeBuckets drops the buckets that end at or below through, whose histories are trimmed.
+// removeBuckets drops the buckets that end at or below through, whose histories are trimmed. It keeps one for
+// reuse per bucket that remains, so an idle table keeps none.
 func (t *Table) removeBuckets(through hlc.Timestamp) {
 	for index, removed := range t.buckets {
 		if getBucketEnd(index) > through {
@@ -111,11 +111,10 @@ func (t *Table) removeBuckets(through hlc.Timestamp) {
 		}
 		t.byteCount -= removed.byteCount
 		delete(t.buckets, index)
-		if len(t.spareBuckets) < maxSpareBuckets {
-			*removed = bucket{histories: recycleSlice(removed.histories, maxReusedEntries)}
-			t.spareBuckets = append(t.spareBuckets, removed)
-		}
+		*removed = bucket{histories: recycleSlice(removed.histories, maxReusedEntries)}
+		t.spareBuckets = append(t.spareBuckets, removed)
 	}
+	t.spareBuckets = slices.Delete(t.spareBuckets, min(len(t.spareBuckets), len(t.buckets)), len(t.spareBuckets))
 }
 
 // AlignFlushTimestamp rounds timestamp down to one at which a flush visits only rows that it changes.
