@@ -8,6 +8,8 @@ package latch
 
 import (
 	"sync/atomic"
+
+	"regionsql/internal/base/eventloop"
 )
 
 // The state is the number of readers, plus writerHeld, plus writerWaiting for each writer that
@@ -23,6 +25,8 @@ const (
 	spinCount           = 600_000
 	stalledSpinCount    = 2_000
 	maxYieldingAttempts = 4
+	// taskSpinCount loads take about as long as parking a task and starting the next.
+	taskSpinCount = 1_000
 )
 
 // Latch is not reentrant. The zero value is unlocked.
@@ -30,11 +34,36 @@ type Latch struct {
 	state atomic.Uint64
 	// released is non-nil while goroutines are parked, and is closed to wake them.
 	released atomic.Pointer[chan struct{}]
+	// parkedTasks lists the callers of WaitForWriters, newest first.
+	parkedTasks atomic.Pointer[parkedTask]
 }
+
+type parkedTask struct {
+	released *eventloop.Signal
+	next     *parkedTask
+}
+
+// WaitForWriters parks the calling task while a writer holds or awaits the latch for long, so that its worker runs
+// other tasks instead of spinning (journal/design/latch-waits.md). It takes nothing, and so precedes Lock or RLock.
+// The caller holds no mutex, which would block the worker at the next task that needs it.
+func (l *Latch) WaitForWriters() {
+	for l.hasWriter() && eventloop.IsInTurn() && !l.spin(blocksReaders, 0, taskSpinCount) {
+		parked := &parkedTask{released: eventloop.NewSignal()}
+		for isListed := false; !isListed; {
+			parked.next = l.parkedTasks.Load()
+			isListed = l.parkedTasks.CompareAndSwap(parked.next, parked)
+		}
+		if l.hasWriter() {
+			parked.released.Wait(eventloop.NoTimeout)
+		}
+	}
+}
+
+func (l *Latch) hasWriter() bool { return l.state.Load()&blocksReaders != 0 }
 
 // RLock takes the latch in shared mode.
 func (l *Latch) RLock() {
-	for !l.spin(blocksReaders, 1) {
+	for !l.spin(blocksReaders, 1, l.getSpinCount()) {
 		l.park(blocksReaders)
 	}
 }
@@ -51,8 +80,8 @@ func (l *Latch) Lock() {
 	for attempt := 0; !l.state.CompareAndSwap(0, writerHeld); attempt++ {
 		l.state.Add(writerWaiting)
 		// A writer keeps readers out only while it runs, unless they have starved it repeatedly.
-		isAcquired := l.spin(blocksWriters, writerHeld)
-		for ; !isAcquired && attempt >= maxYieldingAttempts; isAcquired = l.spin(blocksWriters, writerHeld) {
+		isAcquired := l.spin(blocksWriters, writerHeld, l.getSpinCount())
+		for ; !isAcquired && attempt >= maxYieldingAttempts; isAcquired = l.spin(blocksWriters, writerHeld, l.getSpinCount()) {
 			l.park(blocksWriters)
 		}
 		state := l.state.Add(^uint64(writerWaiting - 1))
@@ -73,13 +102,16 @@ func (l *Latch) Unlock() {
 	l.wake()
 }
 
-// spin adds increment to the state once none of blockers is set, and reports whether it did.
-func (l *Latch) spin(blockers, increment uint64) bool {
-	count := spinCount
+func (l *Latch) getSpinCount() int {
 	if l.released.Load() != nil {
 		// The holder has outlasted another goroutine's spin, so it is probably not running.
-		count = stalledSpinCount
+		return stalledSpinCount
 	}
+	return spinCount
+}
+
+// spin adds increment to the state if none of blockers is set within count loads, and reports whether it did.
+func (l *Latch) spin(blockers, increment uint64, count int) bool {
 	for range count {
 		if state := l.state.Load(); state&blockers == 0 && l.state.CompareAndSwap(state, state+increment) {
 			return true
@@ -107,5 +139,15 @@ func (l *Latch) wake() {
 		if released := l.released.Swap(nil); released != nil {
 			close(*released)
 		}
+	}
+	if l.parkedTasks.Load() != nil {
+		l.parkedTasks.Swap(nil).wakeOldestFirst()
+	}
+}
+
+func (p *parkedTask) wakeOldestFirst() {
+	if p != nil {
+		p.next.wakeOldestFirst()
+		p.released.Notify()
 	}
 }

@@ -18,6 +18,7 @@ func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
 		return
 	}
 	r.requests.maybeRecord(request)
+	r.mutex.WaitForWriters()
 	switch request := request.(type) {
 	case *protocol.ReadRequest:
 		if r.needsSlices(request.Checks) {
@@ -89,6 +90,7 @@ func (h *Host) finish(notice *protocol.Finish) {
 		if r == nil {
 			continue
 		}
+		r.mutex.WaitForWriters()
 		r.mutex.Lock()
 		if r.state.Leader != nil {
 			r.machine.Finish(notice, h.Clock.Now())
