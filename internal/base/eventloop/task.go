@@ -75,6 +75,7 @@ func (t *task) wake(priority Priority) {
 	if t.isExpedited {
 		priority = High
 	}
+	t.workingSet.PrefetchRanges()
 	t.loop.enqueueTask(t, priority)
 }
 

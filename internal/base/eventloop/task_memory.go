@@ -12,19 +12,21 @@ const (
 // taskMemory describes what a task touches in each step. Since its last one, that has usually left the processor's cache.
 type taskMemory struct {
 	// stackEnd is zero before the task first parks.
-	stackEnd   uintptr
-	workingSet *prefetch.WorkingSet
+	stackEnd uintptr
+	// workingSet is a copy, since a pointer would add a cache miss before all others.
+	workingSet prefetch.WorkingSet
 }
 
-// SetWorkingSet has set prefetched before each step of the calling task. Only that task may change set afterwards.
+// SetWorkingSet has set prefetched before each step of the calling task. Only that task may change set afterwards,
+// and then calls SetWorkingSet again.
 func SetWorkingSet(set *prefetch.WorkingSet) {
 	if t := getCurrentTask(); t != nil {
-		t.workingSet = set
+		t.workingSet = *set
 	}
 }
 
 func (t *task) prefetchMemory() {
-	if t.workingSet == nil || t.stackEnd == 0 {
+	if t.workingSet.IsEmpty() || t.stackEnd == 0 {
 		return
 	}
 	goroutine := t.goroutine.Load()

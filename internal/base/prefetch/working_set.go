@@ -24,9 +24,15 @@ type WorkingSet struct {
 
 type addressRange struct{ start, end uintptr }
 
+// IsEmpty reports whether the set has no address.
+func (s *WorkingSet) IsEmpty() bool { return len(s.ranges) == 0 }
+
+// PrefetchRanges starts to load the list of addresses, for which a later Prefetch would otherwise wait.
+func (s *WorkingSet) PrefetchRanges() { Slice(s.ranges) }
+
 // Prefetch starts to load the set.
 func (s *WorkingSet) Prefetch() {
-	Slice(s.ranges)
+	s.PrefetchRanges()
 	for _, addresses := range s.ranges {
 		if s.isShared {
 			forRead(addresses.start, addresses.end-addresses.start)
@@ -89,7 +95,7 @@ func listFollowedFields(objectType reflect.Type) (indexes [][]int) {
 		return cached.([][]int)
 	}
 	for field := range objectType.Fields() {
-		if field.Tag.Get("prefetch") == "follow" {
+		if field.Tag.Get("prefetch") == "follow" || isCipherField(field) {
 			indexes = append(indexes, field.Index)
 		}
 		for _, inner := range listFollowedFields(field.Type) {
@@ -98,6 +104,11 @@ func listFollowedFields(objectType reflect.Type) (indexes [][]int) {
 	}
 	followedFields.Store(objectType, indexes)
 	return indexes
+}
+
+// isCipherField reports whether field leads from a tls.Conn to the keys of its records.
+func isCipherField(field reflect.StructField) bool {
+	return field.PkgPath == "crypto/tls" && (field.Name == "cipher" || field.Name == "aead")
 }
 
 func (s *WorkingSet) addSlice(slice reflect.Value) {
