@@ -33,11 +33,7 @@ func (b *checkpointBody) Code(c *codec.Codec) {
 
 func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
 	for _, page := range b.outcomePages {
-		for candidate := range page.listOutcomes {
-			if candidate.isNeeded(resolved) {
-				b.outcomes = append(b.outcomes, candidate)
-			}
-		}
+		b.outcomes = page.appendNeeded(b.outcomes, resolved)
 	}
 }
 

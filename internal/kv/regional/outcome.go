@@ -49,6 +49,35 @@ type outcomePage struct {
 	headers []outcomeHeader
 	// participants holds the lists of all outcomes, in their order.
 	participants []clusterid.GroupID
+	// summary is set once the page is full. It has the highest commit timestamp and all participants, so it is
+	// needed if any outcome is.
+	summary *outcome
+}
+
+func (p *outcomePage) computeSummary() *outcome {
+	summary := new(outcome)
+	for _, header := range p.headers {
+		summary.commitTimestamp = max(summary.commitTimestamp, header.commitTimestamp)
+	}
+	for _, group := range p.participants {
+		if !slices.Contains(summary.participants, group) {
+			summary.participants = append(summary.participants, group)
+		}
+	}
+	return summary
+}
+
+// appendNeeded appends the outcomes that a participant may not have logged yet.
+func (p *outcomePage) appendNeeded(needed []outcome, resolved replica.Watermarks) []outcome {
+	if p.summary != nil && !p.summary.isNeeded(resolved) {
+		return needed
+	}
+	for candidate := range p.listOutcomes {
+		if candidate.isNeeded(resolved) {
+			needed = append(needed, candidate)
+		}
+	}
+	return needed
 }
 
 func (p *outcomePage) listOutcomes(yield func(outcome) bool) {
@@ -100,6 +129,9 @@ func (l *outcomeLog) appendOutcome(added outcome) {
 	added.participantCount = uint32(len(added.participants))
 	last.headers = append(last.headers, added.outcomeHeader)
 	last.participants = append(last.participants, added.participants...)
+	if len(last.headers) == outcomePageSize {
+		last.summary = last.computeSummary()
+	}
 }
 
 // findCommitTimestamp returns zero if the attempt of request is not listed.
