@@ -116,6 +116,8 @@
 | [The CPU budget of five regions](cpu-budget.md) | The distance to the floor by layer; syncs that only seem cheaper |
 | [The gateway's CPU time](gateway-cpu.md) | Prefetching sessions and plans; why one node does not scale to 16 cores |
 | [The CPU time that remains](remaining-cpu.md) | A log segment without direct writes; where a checkout with zones waits; the last table by layer |
+| [The slowest reads, and the CPU time inside a node](node-tail-and-heap.md) | The tail is the kernel's run queues; scheduling variants and a stepwise heap, which failed |
+| [Requests that wait for a latch](latch-waits.md) | They park their task instead of spinning |
 | [Shops with secondary indexes and generated keys](index-join.md) | Fewer calls to the leader |
 | [Event loops instead of a goroutine per connection](event-loop.md) | Fewer system calls and thread wake-ups |
 | [One measure of load](one-load-signal.md) | Five controllers reduced to the queue delay |

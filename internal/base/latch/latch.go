@@ -25,7 +25,7 @@ const (
 	spinCount           = 600_000
 	stalledSpinCount    = 2_000
 	maxYieldingAttempts = 4
-	// taskSpinCount loads take about as long as parking a task and starting the next.
+	// taskSpinCount loads take 0.5 µs. Longer spins before a task parks cost more CPU time.
 	taskSpinCount = 1_000
 )
 
@@ -43,11 +43,14 @@ type parkedTask struct {
 	next     *parkedTask
 }
 
-// WaitForWriters parks the calling task while a writer holds or awaits the latch for long, so that its worker runs
-// other tasks instead of spinning (journal/design/latch-waits.md). It takes nothing, and so precedes Lock or RLock.
-// The caller holds no mutex, which would block the worker at the next task that needs it.
+// WaitForWriters parks the calling task while a writer holds or awaits the latch, so that its worker runs
+// other tasks instead of spinning (journal/design/latch-waits.md). It takes nothing and may return early, so Lock or
+// RLock follows it. The caller holds no mutex, which would block the worker at the next task that needs it.
 func (l *Latch) WaitForWriters() {
-	for l.hasWriter() && eventloop.IsInTurn() && !l.spin(blocksReaders, 0, taskSpinCount) {
+	for range maxYieldingAttempts {
+		if !l.hasWriter() || !eventloop.IsInTurn() || l.spin(blocksReaders, 0, taskSpinCount) {
+			return
+		}
 		parked := &parkedTask{released: eventloop.NewSignal()}
 		for isListed := false; !isListed; {
 			parked.next = l.parkedTasks.Load()
