@@ -38,6 +38,30 @@ new message, but it follows neither failures nor the global leader.
 
 The median of a fresh remote read depends on the clocks' skew. In six seeds the worst pair of regions had 18, 14, 10, 9, 6 and -10 ms to spare. The miss exceeds the 3 ms of this change.
 
+## Result
+
+`test/benchmark/fixed-rate.sh five-regions 3000,500` with `export = all`, on 15 cores of a quiet 32-core machine, in three alternating runs of 10 s. The change for collectors has no effect on 15 nodes.
+
+| CPU time per checkout, ms | Before | After |
+| --- | --- | --- |
+| 500 a second | 9.75, 7.98, 8.61 | 6.98, 8.09, 7.50 |
+| 3,000 a second | 3.88, 3.26, 3.54 | 3.19, 3.67, 3.29 |
+
+The medians fell by 13 and 7%, or 0.55 and 0.75 cores, but **the ranges overlap**. The host withheld 17 s of CPU time in the second run after the change, and under 1.4 s in the others. The last run at 500 missed the objective: one
+cross-region checkout of a region took 791 ms, in a run with one retry. On a loaded machine, at 1,500 a second, no gain showed: 4.80, 4.91 and 4.53 ms before, and 4.83, 4.80 and 4.86 after.
+
+In virtual time, 300 nodes at 1,000 checkouts a second. They had only a small catalog, and so far fewer groups than the cluster that made 186,000 writes.
+
+| Per second | Before | After |
+| --- | --- | --- |
+| Shipments of regional groups | 24,446 | 12,338 |
+| Envelopes with progress only | 9,470 | 3,571 |
+| Messages to collectors | 17,749 | 12,237 |
+| Syncs of witnessed logs, of which about 18,000 are for the global log | 21,839 | 19,806 |
+| Global log inside regions | 35,554 | 35,548 |
+
+**The cost still grows with the leaders, the replicas and the nodes, not with the work.** A group with eight read replicas sends 400 to 800 messages a second after any write. Each global entry costs every node two messages and a sync.
+
 ## Not built
 
 These were argued from the counts.
@@ -49,4 +73,4 @@ These were argued from the counts.
 | All fresh reads of a group from one replica per region | The other must stay within 20 ms as a hedge, so at most a quarter of the shipments is saved, and `read_replicas` would no longer add capacity |
 | The two primary witnesses in turn, each every 40 ms | Saves 50 of 120 messages a second for a group without read replicas. With many groups one connection nearly always waits for a retransmission, so the p99 of region-durable commits would reach its objective |
 | No sync for a global entry without commands | From about 500 checkouts a second most entries have a commit record |
-| A slower second path for the global log inside a region | Saves one of two messages per node and entry, but every pause of a relay would then delay its whole subtree |
+| A slower second path for the global log inside a region | Saves one of two messages per node and entry, but every pause of a relay would then delay its whole subtree. If the two relays took turns, as the collectors do, the delay would be 20 ms. That is the largest gain left at 300 nodes, 17,000 messages a second, and needs a new kind of subscription |
