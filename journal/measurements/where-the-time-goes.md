@@ -81,3 +81,8 @@ Placement took that for load. It moved ranges 14 times, and leaders and replicas
 
 **The fixed part is replication's rhythm.** At a tenth of the rate there were more appends, grants, shipments and disk writes than at the peak, since each group works at its shortest interval.
 **The part for each checkout is calls within its region:** 22 of them, because a gateway has a replica of few of its region's groups.
+
+## 300 nodes
+
+The question: what do 300 nodes with 20,000 ranges each cost when idle, and at 1,000 checkouts a second (goals 15 and 28 cores)? 0.4.0 needs about 30 and 55, more than one machine has.
+50 machines of 4 vCPUs with six nodes each are the fewest that have the memory. Both builds run on the same machines, one after the other.
