@@ -25,14 +25,16 @@ type KeyedChanges struct {
 	AllowsDuplicates bool
 	// SkipsMissingRows lets a change find no row. OnlyCompares does too, and makes an update set IsStored instead of writing.
 	SkipsMissingRows, OnlyCompares bool
-	Rows                           []KeyedRow
+	// SkipsTriggers keeps every trigger from firing.
+	SkipsTriggers bool
+	Rows          []KeyedRow
 }
 
 // KeyedRow has the texts of KeyColumns and of Columns, in which nil is NULL.
 type KeyedRow struct {
 	Key, Values [][]byte
-	// IsStored reports whether the row with Key has values that are identical to Values.
-	IsStored bool
+	// IsFound reports whether a row has Key, and IsStored whether its values are identical to Values.
+	IsFound, IsStored bool
 }
 
 // CompileKeyedChanges returns a statement that fails unless it finds another row for each update or deletion. Each execution
@@ -46,6 +48,7 @@ func CompileKeyedChanges(environment plan.Environment, changes *KeyedChanges) (*
 		} else if scope.IsDeniedByRowSecurity(w.table) {
 			return nil, pgerror.Unsupported(`replication into relation "%s" with row-level security`, w.table.Name)
 		}
+		w.group.skipsTriggers = changes.SkipsTriggers
 		source := &changeSource{KeyedChanges: changes, target: w, valueSlot: scope.AllocateSlots(len(changes.Columns))}
 		operation, err := source.compileOperation(scope)
 		if err != nil {
@@ -165,13 +168,17 @@ func (i *changeIterator) Open() (err error) {
 			return err
 		}
 	}
-	switch i.found, err = i.search.lockRows(i.state, keys); {
-	case err != nil:
+	if i.found, err = i.search.lockRows(i.state, keys); err != nil {
 		return err
+	}
+	for index, found := range i.found {
+		i.Rows[index].IsFound = found.key != nil
+	}
+	switch {
 	case i.OnlyCompares:
 		i.next = len(i.Rows)
 		return i.compareRows()
-	case !i.SkipsMissingRows && slices.ContainsFunc(i.found, func(row foundRow) bool { return row.key == nil }):
+	case !i.SkipsMissingRows && slices.ContainsFunc(i.Rows, func(row KeyedRow) bool { return !row.IsFound }):
 		return pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
 	}
 	return nil
@@ -181,7 +188,7 @@ func (i *changeIterator) Open() (err error) {
 func (i *changeIterator) compareRows() error {
 	b, values := i.target.getBatch(i.state), make([]types.Value, len(i.ordinals))
 	for index, found := range i.found {
-		isStored := found.key != nil
+		isStored := i.Rows[index].IsFound
 		if isStored {
 			stored, err := i.search.decodeRow(found)
 			if err := cmp.Or(err, i.parseValues(values, i.ordinals, i.Rows[index].Values)); err != nil {
@@ -214,7 +221,7 @@ func (i *changeIterator) maybeLockKeysEarly() error {
 }
 
 func (i *changeIterator) Next() (bool, error) {
-	for i.search != nil && i.next < len(i.Rows) && i.found[i.next].key == nil {
+	for i.search != nil && i.next < len(i.Rows) && !i.Rows[i.next].IsFound {
 		i.next++
 	}
 	index := i.next

@@ -53,6 +53,9 @@ func (w *writer) hasBeforeRowTriggers(event schema.Privileges) bool {
 
 // listFiredTriggers returns the triggers for event. An UPDATE assigns the columns at ordinals.
 func (w *writer) listFiredTriggers(event schema.Privileges, ordinals []int) []*schema.Trigger {
+	if w.group.skipsTriggers {
+		return nil
+	}
 	triggers := w.table.ListTriggers(event)
 	if event != schema.Update || len(triggers) == 0 {
 		return triggers

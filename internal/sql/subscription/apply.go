@@ -188,9 +188,9 @@ func (w *worker) applyChanges(changes []change) error {
 			}
 		}
 		t := targets[c.relations[0]]
-		if names == nil && (t == nil || c.operation == truncateOperation) {
+		if next := (rowChange{c, t}); names == nil && (t == nil || c.operation == truncateOperation || next.isLeftToCopy()) {
 			continue
-		} else if next := (rowChange{c, t}); names == nil && !next.needsOwnStatement() {
+		} else if names == nil && !next.needsOwnStatement() {
 			if len(shared) > 0 && shared[0].firesTriggers() != next.firesTriggers() {
 				if err := flush(); err != nil {
 					return err
@@ -379,7 +379,11 @@ func (w *worker) applyGroup(group []rowChange) error {
 	for _, c := range group {
 		changes.Rows = append(changes.Rows, dml.KeyedRow{Key: listTexts(c.oldRow, keyIndexes), Values: listTexts(c.newRow, assignedIndexes)})
 	}
-	return w.session.ApplyChanges(changes)
+	err := w.session.ApplyChanges(changes)
+	if err == nil && first.isIncomplete && first.operation == updateOperation && first.firesTriggers() {
+		err = w.restorePublishedValues(group, *changes)
+	}
+	return err
 }
 
 func (t *target) listColumnNames(indexes []int) (names []string) {

@@ -309,6 +309,37 @@ func TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger(t *testing.T) {
 	})
 }
 
+func TestResumedCopyRecognizesRowsThatFiredTriggersMeanwhile(t *testing.T) {
+	const columns = " (id int PRIMARY KEY, note text)"
+	for name, definition := range map[string]string{
+		"plain": "CREATE TABLE t" + columns,
+		"partitions": "CREATE TABLE t" + columns + ` PARTITION BY RANGE (id); CREATE TABLE high PARTITION OF t DEFAULT;
+			CREATE TABLE low PARTITION OF t FOR VALUES FROM (MINVALUE) TO (100)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, oneRegion, func(f *fixture) {
+				f.execute(f.publisher, "CREATE TABLE t"+columns, "INSERT INTO t SELECT i, repeat('a', 100) FROM generate_series(1, 3000) i")
+				f.execute(f.subscriber, definition, `ALTER TABLE t ADD CONSTRAINT late CHECK (id <> 3000); CREATE TABLE diverted (id int);
+					CREATE FUNCTION divert() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.diverted VALUES (NEW.id); RETURN NULL; END';
+					CREATE FUNCTION annotate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.note = NEW.note || '!'; RETURN NEW; END$$;
+					CREATE TRIGGER divert BEFORE INSERT OR UPDATE ON t FOR EACH ROW WHEN (NEW.note = 'divert') EXECUTE FUNCTION divert();
+					CREATE TRIGGER annotate BEFORE UPDATE ON t FOR EACH ROW WHEN (NEW.note = 'new') EXECUTE FUNCTION annotate();
+					ALTER TABLE t ENABLE ALWAYS TRIGGER divert, ENABLE ALWAYS TRIGGER annotate`, createSubscription)
+				f.waitForFailure(`cannot copy the table public.t: .*"late`)
+				f.checkRows("(SELECT count(*) > 1000 FROM t)", "(t)")
+				f.execute(f.publisher, `UPDATE t SET note = 'new' WHERE id IN (1, 2, 2999); UPDATE t SET id = 4000, note = 'new' WHERE id = 3;
+					UPDATE t SET id = 4001, note = 'divert' WHERE id = 4; INSERT INTO t VALUES (5000, 'divert')`)
+				f.execute(f.subscriber, "ALTER TABLE t DROP CONSTRAINT late", "ALTER SUBSCRIPTION s ENABLE")
+				f.waitUntilApplied("(SELECT * FROM t WHERE id <> 5000)")
+				f.checkRows("diverted", "(4001) (5000)")
+				f.execute(f.publisher, "UPDATE t SET note = 'new' WHERE id = 5")
+				f.waitUntilApplied()
+				f.checkRows("(SELECT note FROM t WHERE id = 5)", "(new!)")
+			})
+		})
+	}
+}
+
 func TestTableWithoutColumns(t *testing.T) {
 	runWithFixture(t, oneRegion, func(f *fixture) {
 		f.execute(f.publisher, "CREATE TABLE t (); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t SELECT FROM generate_series(1, 2)")

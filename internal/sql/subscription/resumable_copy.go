@@ -22,6 +22,7 @@ import (
 // missing rows, so that it has some of the rows at that one. The new copy then omits each row that is stored identically.
 //
 // That recognizes a row only if no trigger has changed or skipped it. From the first such row on, the copy is one transaction.
+// Between the snapshots, no trigger may have that effect either: see isLeftToCopy and restorePublishedValues.
 
 // A statement of a resumableCopy ends at either limit.
 const (
@@ -125,4 +126,30 @@ func (c *resumableCopy) listMissingRows(rows []dml.KeyedRow) ([]dml.KeyedRow, er
 		Command: "UPDATE", OnlyCompares: true, Namespace: c.name.namespace, Table: c.name.name, KeyColumns: c.keyColumns, Columns: c.columns, Rows: compared,
 	})
 	return slices.DeleteFunc(slices.Clone(compared), func(row dml.KeyedRow) bool { return row.IsStored }), err
+}
+
+// isLeftToCopy reports whether c inserts a row that a trigger could change or skip, and that the resumed copy will send.
+func (c rowChange) isLeftToCopy() bool {
+	return c.isIncomplete && c.operation == insertOperation && c.firesTriggers()
+}
+
+// restorePublishedValues repeats applied, the statement for the updates in group, without triggers. Each row that it has found
+// is then the one that a copy from the new snapshot would store.
+func (w *worker) restorePublishedValues(group []rowChange, applied dml.KeyedChanges) error {
+	repeated := applied
+	repeated.Rows, repeated.SkipsTriggers = nil, true
+	for i, c := range group {
+		updated := applied.Rows[i]
+		if !updated.IsFound {
+			continue
+		}
+		repeated.Rows = append(repeated.Rows, updated) // The row keeps its old key if a trigger has skipped the update.
+		if c.getNewKey() != c.getKey(c.oldRow) {
+			repeated.Rows = append(repeated.Rows, dml.KeyedRow{Key: listTexts(mergeRows(c.oldRow, c.newRow), c.keyIndexes), Values: updated.Values})
+		}
+	}
+	if len(repeated.Rows) == 0 {
+		return nil
+	}
+	return w.session.ApplyChanges(&repeated)
 }
