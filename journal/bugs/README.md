@@ -453,6 +453,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |
 | [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |
 | [A schema that the search path named twice made its functions ambiguous](repeated-schema-in-search-path.md) | Each schema is searched once |
+| [An overload that an index called could be replaced](search-path-selects-another-overload.md) | A name that depends on the search path rules out no overload |
 | [The status page called tables safe that a recovery would lose](status-misreports-region-loss.md) | The list follows the copies that answer, and not the settings |
 | [Locks, recent writes, streams and exported snapshots exceeded the memory limit](accumulated-memory-was-unbounded.md) | Each has a budget or a limit, and the largest consumer reaches its share first |
 | [Partitions kept outdated copies of `ttl` and `durability`](partition-copies-parent-parameters.md) | Rows expired under a removed `ttl`; the catalog now looks both up in the ancestors |
@@ -488,6 +489,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A subscription stored children in the wrong region](subscription-misplaces-children.md) | Children move to their parents before the commit |
 | [A client's parent did not move a subscription's orphans](client-parent-misses-orphans.md) | The foreign key's descriptor records that it may have orphans |
 | [The initial copy of a table with rows or a trigger was one transaction](initial-copy-is-one-transaction.md) | It resumes, and omits the rows that it has |
+| [A resumed copy failed on a row that a trigger had changed](resumed-copy-conflicts-after-trigger.md) | Triggers change no row between its snapshots |
 | [A subscription took a round trip for each row of a table with a trigger](subscription-trigger-round-trips.md) | Consecutive changes share a statement and its locks |
 | [A second SKIP brought back the first transaction](skipped-transaction-returns.md) | The position after a skipped transaction is stored |
 | [A table above 6 GB could not move in](initial-copy-exceeds-transaction.md) | The initial copy commits in parts |

@@ -15,7 +15,8 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// MayCall implements plan.RoutineLinker. An overload that loses to one of its own schema loses under any search path.
+// MayCall implements plan.RoutineLinker. With the same argument types, an overload that loses to one of its own schema
+// loses under any search path.
 func (Linker) MayCall(environment *plan.Environment, caller, callee *schema.Routine) bool {
 	mayCall := false
 	err := pgerror.Catch(func() {

@@ -174,7 +174,27 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 
 func (s *dependencySearch) isRuledOut(caller, callee *Routine) bool {
 	isOverloaded := len(s.overloads[qualifiedName{callee.Namespace, callee.Name}]) > 1
-	return s.mayCall != nil && isOverloaded && !s.mayCall(caller, callee)
+	return s.mayCall != nil && isOverloaded && !s.mayCall(caller, callee) && !s.hasNameOutsidePath(caller, callee)
+}
+
+// hasNameOutsidePath reports whether an unqualified name in the body of caller can denote another object, and so give an argument
+// another type, than it does with only the namespaces of caller and callee in the search path.
+func (s *dependencySearch) hasNameOutsidePath(caller, callee *Routine) bool {
+	tokens, namespaces := parse.ListTokens(caller.Body), s.ListNamespaces(s.database)
+	for i, token := range tokens {
+		if token.Name == "" || i > 0 && tokens[i-1].Is(".") {
+			continue
+		}
+		matchCount := 0
+		for _, namespace := range namespaces {
+			if s.FindTypeDescriptor(namespace.OID, token.Name) == nil && len(s.overloads[qualifiedName{namespace.OID, token.Name}]) == 0 {
+				continue
+			} else if matchCount++; matchCount > 1 || namespace.OID != caller.Namespace && namespace.OID != callee.Namespace {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // countArguments takes the tokens that follow the opening parenthesis of a call.
@@ -210,7 +230,8 @@ func unquoteLiteral(text string) string {
 	return strings.ReplaceAll(text, "'", " ")
 }
 
-// addMatches adds the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others.
+// addMatches adds the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others
+// except those of listPathNamespaces.
 func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) {
 	var matches []OID
 	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
@@ -221,8 +242,26 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 				matches = append(matches, find(other.OID)...)
 			}
 		}
+		for _, listed := range s.listPathNamespaces(caller) {
+			matches = append(matches, find(listed)...)
+		}
 	}
 	for _, oid := range matches {
 		s.add(oid)
 	}
+}
+
+// listPathNamespaces returns the namespaces in the SET search_path clause of routine.
+func (s *dependencySearch) listPathNamespaces(routine *Routine) (oids []OID) {
+	for _, setting := range routine.Settings {
+		if setting.Name != "search_path" {
+			continue
+		}
+		for _, token := range parse.ListTokens(setting.Value) {
+			if namespace := s.FindNamespace(s.database, token.Name); namespace != nil {
+				oids = append(oids, namespace.OID)
+			}
+		}
+	}
+	return oids
 }

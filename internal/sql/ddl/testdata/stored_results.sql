@@ -73,6 +73,27 @@ ALTER FUNCTION fold(text) STRICT
 DROP INDEX by_folded_email
 --> DROP INDEX
 
+-- The search path can give an argument another type, through a function or a type.
+CREATE SCHEMA shadow; CREATE DOMAIN shadow.code AS text; CREATE DOMAIN code AS int;
+  CREATE FUNCTION shadow.measure(text) RETURNS text IMMUTABLE RETURN $1; CREATE FUNCTION measure(text) RETURNS int IMMUTABLE RETURN 1;
+  CREATE FUNCTION fold_measure(text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = shadow, public AS 'SELECT fold(measure($1))';
+  CREATE FUNCTION fold_code(text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = shadow, public AS 'SELECT fold(length($1)::code)'
+--> CREATE SCHEMA
+CREATE INDEX by_folded_email ON users (fold_measure(email))
+--> CREATE INDEX
+ALTER FUNCTION shadow.measure(text) STRICT
+--> ERROR 2BP01: cannot alter function shadow.measure(text) because index by_folded_email depends on it
+ALTER FUNCTION fold(text) STRICT
+--> ERROR 2BP01: cannot alter function fold(text) because index by_folded_email depends on it
+DROP INDEX by_folded_email
+--> DROP INDEX
+CREATE INDEX by_folded_email ON users (fold_code(email))
+--> CREATE INDEX
+ALTER FUNCTION fold(text) STRICT
+--> ERROR 2BP01: cannot alter function fold(text) because index by_folded_email depends on it
+DROP INDEX by_folded_email
+--> DROP INDEX
+
 -- A call denotes only the overloads for its number of arguments. A literal is a statement only if some body has EXECUTE.
 CREATE FUNCTION clean(text, int DEFAULT 0) RETURNS text IMMUTABLE RETURN $1;
   CREATE FUNCTION clean(jsonb, int, int) RETURNS int RETURN 1; CREATE FUNCTION clean() RETURNS int RETURN 1;
