@@ -49,6 +49,9 @@ Until cluster version 6 is active, no hold is deferred.
 On nine nodes the `UPDATE`s' calls fell from 2.2 per checkout to 0.02. The bound alone, without the earlier read, leaves 1.8. With three nodes in a region the follower is the gateway itself, so only
 0.35 real holds disappear. In the overloaded run, blocks outlasted the 250 ms and followers had no lease, so 1.35 real holds remained.
 
+Deferring on hot rows could fail buyers as a row sells out. `workload contention` had no retry with 300 local buyers of 8,000 or 20,000 units (12 runs), nor with 30 local and 600 remote ones (3 runs).
+Those ran on shared cores, where its rate varied too much to compare. A sell-out by blocks that read the row first ran only as part of the shop's mix.
+
 ## Not built
 
 | Option | Reason |
