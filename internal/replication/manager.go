@@ -88,7 +88,7 @@ func Open(config Config) (*Manager, error) {
 
 		lostMemberDeadlines: map[clusterid.GroupID]time.Duration{},
 	}
-	m.grid = tickGrid(ctxtime.GetTickPhase(m.startTime, heartbeatInterval))
+	m.grid = tickGrid(ctxtime.GetSharedTickPhase(m.startTime, heartbeatInterval))
 	if err := m.loadStoredGroups(); err != nil {
 		return nil, fmt.Errorf("list the stored groups: %w", err)
 	}
@@ -233,7 +233,7 @@ func (m *Manager) repeat(interval time.Duration, run func()) {
 }
 
 // tickGrid aligns periodic work, so that all groups and the node's other layers share wake-ups and packets.
-// Its value is the phase of the manager's start in the ticks of ctxtime.WaitForTick.
+// Its value is the phase of the manager's start in the ticks of ctxtime.WaitForSharedTick.
 type tickGrid time.Duration
 
 // getNextTick returns the first tick of interval after now.

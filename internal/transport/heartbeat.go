@@ -70,13 +70,11 @@ const MaxFailureDetectionTime = 2 * time.Second
 type failureDetector struct {
 	sinceUse       time.Duration
 	sinceHeartbeat time.Duration // or since the last answered probe
-	sinceReceipt   time.Duration
-	// receiptAge is zero or one tick: the part of the timeout that had passed when a tick found the last receipt.
-	receiptAge   time.Duration
-	sinceTraffic time.Duration // since the last reply to anything but a heartbeat
-	awaitsReply  bool          // the peer was used after the tick of its last reply
-	waiting      bool          // a heartbeat was sent after the last reply
-	waitTime     time.Duration // since the first such heartbeat
+	sinceReceipt   time.Duration // rounded to the nearest tick
+	sinceTraffic   time.Duration // since the last reply to anything but a heartbeat
+	awaitsReply    bool          // the peer was used after the tick of its last reply
+	waiting        bool          // a heartbeat was sent after the last reply
+	waitTime       time.Duration // since the first such heartbeat
 }
 
 type heartbeatReply struct {
@@ -133,7 +131,7 @@ func (t *Transport) runHeartbeats() {
 	clock := t.config.Clock
 	wasTrusted, usedCount := true, 0
 	var tightBoundsUntil time.Time
-	for ctxtime.WaitForTick(t.ctx, tickInterval) == nil {
+	for ctxtime.WaitForSharedTick(t.ctx, tickInterval) == nil {
 		var awaitedPeers []uint32
 		if !clock.IsTrusted() {
 			awaitedPeers = t.listReachablePeers()
@@ -197,7 +195,7 @@ func (t *Transport) measureReferences() {
 		}
 	}
 	for range tickInterval/referenceInterval - 1 {
-		if len(references) == 0 || ctxtime.WaitForTick(t.ctx, referenceInterval) != nil {
+		if len(references) == 0 || ctxtime.WaitForSharedTick(t.ctx, referenceInterval) != nil {
 			return
 		}
 		for _, p := range references {
@@ -223,10 +221,10 @@ func (p *peer) detectFailure() {
 	d.sinceReceipt += tickInterval
 	if receivedAt := p.receipts.receivedAt.Load(); receivedAt != 0 {
 		p.receipts.receivedAt.CompareAndSwap(receivedAt, 0)
-		d.sinceReceipt, d.receiptAge = 0, 0
+		d.sinceReceipt = 0
 		// A distant peer holds its receipts back for a tick on average.
 		if p.isDistant() || p.transport.readMonotonicClock()-time.Duration(receivedAt) > tickInterval/2 {
-			d.receiptAge = tickInterval
+			d.sinceReceipt = tickInterval
 		}
 	}
 	if takeFlag(&p.answeredProbe) {
@@ -294,7 +292,7 @@ func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 		return false
 	case d.waiting:
 		return true
-	case d.sinceReceipt >= receiptInterval && (usedPeerCount <= maxCloselyMonitoredCount || d.awaitsReply):
+	case d.sinceReceipt > receiptInterval && (usedPeerCount <= maxCloselyMonitoredCount || d.awaitsReply):
 		return true
 	}
 	return p.hasOutstandingCall() // A receipt may be older than the call.
@@ -314,10 +312,10 @@ func (p *peer) hasOutstandingCall() bool {
 // sendHeartbeat also redials an unreachable peer.
 func (p *peer) sendHeartbeat() {
 	d := &p.detector
-	// The time by which only a receipt has postponed this heartbeat does not postpone its timeout.
-	if interval, receiptInterval := p.getIntervals(); !d.waiting && d.sinceReceipt == receiptInterval &&
+	// If only a receipt has postponed this heartbeat, the timeout began a tick ago, when the next receipt was due.
+	if interval, receiptInterval := p.getIntervals(); !d.waiting && d.sinceReceipt == receiptInterval+tickInterval &&
 		min(d.sinceHeartbeat, d.sinceTraffic) > interval {
-		d.waitTime = d.receiptAge
+		d.waitTime = tickInterval
 	}
 	d.sinceHeartbeat, d.waiting = 0, true
 	p.measureClock()

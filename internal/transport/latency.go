@@ -108,7 +108,7 @@ func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 func (t *Transport) probeNeighbour(n *neighbour) {
 	var roundTrips []time.Duration
 	var measured clusterid.NodeID
-	for ctxtime.WaitForTick(t.ctx, t.latency.getProbeInterval()) == nil {
+	for ctxtime.WaitForSharedTick(t.ctx, t.latency.getProbeInterval()) == nil {
 		node := clusterid.NodeID(n.node.Load())
 		sample := t.measureLink(node)
 		if sample.latency == 0 || node != measured {

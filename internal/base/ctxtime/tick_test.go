@@ -22,3 +22,11 @@ func TestTicksAreAlignedAndAtLeastHalfAnIntervalApart(t *testing.T) {
 		})
 	}
 }
+
+func TestSharedTicksAreMultiplesOnTheWallClock(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	tick := sharedOrigin.Add(37 * interval)
+	if phase := GetSharedTickPhase(tick.Add(time.Millisecond), interval); phase != time.Millisecond || tick.UnixNano()%int64(interval) != 0 {
+		t.Errorf("the phase 1ms after %v is %v, expected 1ms after a multiple of %v", tick, phase, interval)
+	}
+}

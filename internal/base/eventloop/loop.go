@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,9 @@ type loop struct {
 	backlogQuota  int
 	deferredCalls []func()
 	timers        timerHeap
-	watches       []*Watch // indexed by file descriptor
+	// deferrableTimers holds the tasks of timers that may expire before their deadline.
+	deferrableTimers []*task
+	watches          []*Watch // indexed by file descriptor
 	// workerCount is that of the current generation, and at least 1. Only a sole worker sleeps.
 	workerCount   int
 	isSleeping    bool
@@ -99,7 +102,10 @@ func (l *loop) deferCall(call func()) bool {
 func (l *loop) addTimer(t *task, deadline time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	t.deadline = deadline
+	t.deadline = deadline + t.timerSlack
+	if t.timerSlack > 0 {
+		l.deferrableTimers = append(l.deferrableTimers, t)
+	}
 	heap.Push(&l.timers, t)
 	if l.isSleeping {
 		l.advanceAlarmLocked(readClock())
@@ -112,9 +118,18 @@ func (l *loop) removeTimer(t *task) {
 	if t.timerIndex >= 0 {
 		heap.Remove(&l.timers, t.timerIndex)
 	}
+	if t.timerSlack > 0 {
+		l.deferrableTimers = slices.DeleteFunc(l.deferrableTimers, func(other *task) bool { return other == t })
+	}
 }
 
 func (l *loop) expireTimersLocked(now time.Duration) {
+	for _, t := range l.deferrableTimers {
+		if t.timerIndex >= 0 && t.deadline-t.timerSlack <= now {
+			l.timers[t.timerIndex].deadline = now
+			heap.Fix(&l.timers, t.timerIndex)
+		}
+	}
 	for len(l.timers) > 0 && l.timers[0].deadline <= now {
 		t := heap.Pop(&l.timers).(*task)
 		if t.markRunnable() {

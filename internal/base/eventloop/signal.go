@@ -76,7 +76,11 @@ func (s *Signal) WaitOrCancel(ctx context.Context, cancelled <-chan struct{}, ti
 
 // Sleep returns after duration, or once ctx ends. A task parks meanwhile, and may notice the end of ctx up to
 // maxCancellationDelay late.
-func Sleep(ctx context.Context, duration time.Duration) {
+func Sleep(ctx context.Context, duration time.Duration) { SleepWithSlack(ctx, duration, 0) }
+
+// SleepWithSlack is Sleep that ends with the first turn after duration, and wakes a sleeping loop only slack later.
+// The end of ctx may also be noticed that much later.
+func SleepWithSlack(ctx context.Context, duration, slack time.Duration) {
 	t := getCurrentTask()
 	if t == nil {
 		select {
@@ -89,7 +93,9 @@ func Sleep(ctx context.Context, duration time.Duration) {
 	if duration > maxCancellationDelay {
 		defer context.AfterFunc(ctx, cancelled.Notify)()
 	}
+	t.timerSlack = slack
 	cancelled.parkTask(t, duration)
+	t.timerSlack = 0
 }
 
 func (s *Signal) parkTask(t *task, timeout time.Duration) bool {

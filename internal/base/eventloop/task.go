@@ -39,12 +39,13 @@ type task struct {
 	isDetached    bool // the current step occupies no worker
 	stepStartedAt time.Duration
 	isExpedited   bool
+	timerSlack    time.Duration // of its next park
 	taskMemory
 
 	// These are guarded by the mutex of loop.
 	queuedAt   time.Duration
-	deadline   time.Duration
-	timerIndex int // in loop.timers, or -1
+	deadline   time.Duration // includes timerSlack
+	timerIndex int           // in loop.timers, or -1
 }
 
 func newTask(l *loop, body func()) *task {
