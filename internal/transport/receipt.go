@@ -14,6 +14,10 @@ import (
 // classSet has one bit per Class. A message's header holds it in the field callID.
 type classSet = uint64
 
+// returnedReceiptBit acknowledges a keepalive with a receipt, so that the receiver of a stream needs no heartbeats
+// either. It causes no keepalive.
+const returnedReceiptBit classSet = 1 << classCount
+
 // getReceiptBit returns zero for a striped class, whose connections neither carry nor get receipts.
 func (c Class) getReceiptBit() classSet {
 	if c.isStriped() {
@@ -59,6 +63,9 @@ func (c *connection) recordFrame(h header) {
 	}
 	switch {
 	case c.peer != nil:
+		if h.kind == kindMessage && h.callID != 0 {
+			receipts.unsent.Or(returnedReceiptBit)
+		}
 	case h.kind == kindMessage && h.method != methodHeartbeat && c.usesReceipts():
 		receipts.unsent.Or(c.class.getReceiptBit())
 	default:

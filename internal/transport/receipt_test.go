@@ -46,7 +46,7 @@ func TestReceiptsReplaceHeartbeatsAndKeepalives(t *testing.T) {
 		isBidirectional bool
 		maxExtraRate    int
 	}{
-		"nearby, one direction":    {[]clusterid.RegionID{1, 1}, false, 13},
+		"nearby, one direction":    {[]clusterid.RegionID{1, 1}, false, 14},
 		"nearby, both directions":  {[]clusterid.RegionID{1, 1}, true, 4},
 		"distant, one direction":   {[]clusterid.RegionID{1, 2}, false, 7},
 		"distant, both directions": {[]clusterid.RegionID{1, 2}, true, 2},
@@ -60,6 +60,11 @@ func TestReceiptsReplaceHeartbeatsAndKeepalives(t *testing.T) {
 					m.startStream(t, 2, 1, transport.Log, transport.LogAlternate)
 					messageRate *= 2
 				}
+				go func() {
+					for ctxtime.Sleep(t.Context(), streamInterval) == nil {
+						m.nodes[2].IsReachable(1) // The receiver monitors the sender too.
+					}
+				}()
 				time.Sleep(15*time.Second + millisecond)
 				before := countWrites(m.nodes[1:]...)
 				time.Sleep(seconds * time.Second)
@@ -92,8 +97,8 @@ func TestFailureIsDetectedDuringAStream(t *testing.T) {
 				t.Run(fmt.Sprintf("%s, from %s after %v", name, path[0], delay), func(t *testing.T) {
 					runFailure(t, func(t *testing.T, m *mesh) {
 						time.Sleep(test.streamTimeout)
-						if m.nodes[1].IsReachable(2) {
-							t.Errorf("node 2 is reachable after %v", test.streamTimeout)
+						if forward, backward := m.nodes[1].IsReachable(2), m.nodes[2].IsReachable(1); forward || backward {
+							t.Errorf("reachable = %t and %t after %v, expected neither", forward, backward, test.streamTimeout)
 						}
 					})
 					runFailure(t, func(t *testing.T, m *mesh) {
