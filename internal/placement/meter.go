@@ -27,6 +27,8 @@ type BusyMeter struct {
 	previous                ProcessorTimes
 	measuredAt              time.Time
 	busyTime, contendedTime time.Duration
+	// These are the shares of the last interval.
+	busyShare, contendedShare float64
 }
 
 // NewBusyMeter returns the meter of a process that may use processorCount processors.
@@ -46,6 +48,7 @@ func (m *BusyMeter) MeasureContendedTime() time.Duration {
 	return contendedTime
 }
 
+// measureTimes extrapolates a recent measurement. Its age would otherwise look like a difference between equal nodes.
 func (m *BusyMeter) measureTimes() (busyTime, contendedTime time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -59,7 +62,9 @@ func (m *BusyMeter) measureTimes() (busyTime, contendedTime time.Duration) {
 		}
 		m.busyTime += elapsed - spareTime
 		m.contendedTime += unusedTime - spareTime
+		m.busyShare, m.contendedShare = float64(elapsed-spareTime)/float64(elapsed), float64(unusedTime-spareTime)/float64(elapsed)
 		m.previous, m.measuredAt = current, m.measuredAt.Add(elapsed)
 	}
-	return m.busyTime, m.contendedTime
+	age := float64(time.Since(m.measuredAt))
+	return m.busyTime + time.Duration(m.busyShare*age), m.contendedTime + time.Duration(m.contendedShare*age)
 }

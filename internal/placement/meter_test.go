@@ -26,6 +26,10 @@ func TestBusyMeterCountsCapacityThatOthersUse(t *testing.T) {
 			if busy != test.expectedBusy || contended != test.expectedContended {
 				t.Errorf("%s: busy for %v and contended for %v, expected %v and %v", name, busy, contended, test.expectedBusy, test.expectedContended)
 			}
+			time.Sleep(100 * time.Millisecond)
+			if later, expected := meter.MeasureBusyTime(), busy*11/10; later != expected {
+				t.Errorf("%s: busy for %v after a further 100 ms, expected %v", name, later, expected)
+			}
 		})
 	}
 }
