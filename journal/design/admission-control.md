@@ -156,3 +156,21 @@ spare processor anyway. Refusals in the first two seconds of an overload are lat
 
 With stolen time imitated by signals, nine nodes were each stopped for 5 to 35 ms, a quarter of the time, and rarely for 250 ms. At 3,000 checkouts a second on 12 cores, in one run each,
 28 refusals became none, and the median checkout fell from 156 to 83 ms.
+
+On a quiet machine, the chosen variant alternated with the old build three times. The host withheld at most 2.2 s of CPU time in a run.
+
+| | Old | New |
+| --- | --- | --- |
+| Five regions on 15 cores at twice 4,400: goodput of operations, % | 125, 116, 133 | 114, 130, 140 |
+| p99 of failures, ms | 415, 396, 216 | **524**, 492, 419 |
+| Three nodes on 4 cores at twice 1,900: goodput of operations, % | **75, 75**, 91 | **77**, 83, 82 |
+| p99 of failures, ms | 370, 381, 232 | 394, 344, 454 |
+
+A backlog that no longer grew then counted as sustained only after 2 s, which is the scenario's warm-up. It now does after 1 s unless it is shrinking.
+
+## A start at the full rate
+
+In those runs each cluster first got 4,400 checkouts a second right after its load. The old build refused 0, 29,378 and 10,985 operations, and the new one 6,924, 0 and 0.
+Checkouts took 0.6 to 2.5 s at worst in the new one, for 6 to 10 s. The nodes are really saturated then: in the first 3 s the rewrite of the loaded rows took 16% of their CPU time, and filling the cache 8%.
+
+Pausing the rewrite for 100 queue delays between batches was worse in its one run: 2,222 of 2,900 checkouts a second, against 2,758 and 2,748 without it. It was dropped. Reads of rows that await their rewrite cost more.
