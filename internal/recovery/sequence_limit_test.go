@@ -45,6 +45,8 @@ func TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips(t *testi
 		{name: "raised_maximum", options: "MAXVALUE 1000", lost: "ALTER SEQUENCE raised_maximum NO MAXVALUE", minCount: 32},
 		{name: "widened", options: "INCREMENT 1000000", kept: "ALTER SEQUENCE widened OWNED BY items.id",
 			lost: "ALTER TABLE items ALTER id TYPE bigint", minCount: 32},
+		{name: "in_domain", options: "INCREMENT 1000000", kept: "CREATE DOMAIN number AS int DEFAULT nextval('in_domain')",
+			lost: "ALTER DOMAIN number DROP DEFAULT", minCount: 32},
 		{name: "lowered", options: "START 500 MAXVALUE 1000", kept: "SELECT setval('lowered', 1)", lost: "SELECT setval('lowered', 500)"},
 		{name: "cyclic", options: "MAXVALUE 1000", lost: "ALTER SEQUENCE cyclic CYCLE", minCount: 60},
 	}

@@ -26,6 +26,19 @@ func TestS21BigintSequenceRepeatsNoValueOfALongCut(t *testing.T) {
 	})
 }
 
+func TestS21RecoveryKeepsASequenceWithinTheRangeOfItsDomain(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE s2; CREATE SEQUENCE s3;
+			CREATE DOMAIN narrow AS int DEFAULT nextval('s1'); CREATE DOMAIN nested AS narrow DEFAULT nextval('s2');
+			CREATE DOMAIN wide AS bigint DEFAULT nextval('s3');
+			CREATE TABLE items (a narrow, b nested, c wide) WITH (locality = 'global')`)
+		loseGlobalEntries(t, cluster, "INSERT INTO items DEFAULT VALUES")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
+		expectTrue(t, connection, "INSERT INTO items DEFAULT VALUES RETURNING a = 67108865 AND b = a AND c = 281474976710657")
+	})
+}
+
 func TestS21RecoveryRepeatsTheLostSkipOfAnEarlierOne(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		servertest.Execute(t, cluster.Connect(1), "CREATE SEQUENCE ids")

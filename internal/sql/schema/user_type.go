@@ -128,6 +128,15 @@ func (c *Catalog) GetDomain(t types.Type) *Domain {
 	return c.userTypes[t.Definition.OID].Domain
 }
 
+// ListDomains iterates over the domains of all databases, in no order.
+func (c *Catalog) ListDomains(yield func(*Domain) bool) {
+	for _, u := range c.userTypes {
+		if u.Domain != nil && !yield(u.Domain) {
+			return
+		}
+	}
+}
+
 // ListUserTypes returns the enums and domains of database, ordered by OID.
 func (c *Catalog) ListUserTypes(database OID) []*UserType {
 	return listDescriptors(c, func(u *UserType) bool { return c.GetNamespace(u.Namespace).Database == database })

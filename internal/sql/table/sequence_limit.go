@@ -103,12 +103,8 @@ func (l *limitState) getLimit() valueRange { return l.positionLimit.intersectRan
 func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog, changed []schema.OID) error {
 	isAffected := map[schema.OID]bool{}
 	for _, oid := range changed {
-		for _, relation := range []*schema.Table{base.GetTable(oid), edited.GetTable(oid)} {
-			if isAffected[oid] = true; relation != nil {
-				for _, dependency := range relation.Dependencies {
-					isAffected[dependency] = true
-				}
-			}
+		for _, affected := range slices.Concat([]schema.OID{oid}, listDependencies(base, oid), listDependencies(edited, oid)) {
+			isAffected[affected] = true
 		}
 	}
 	isSelected := func(t *schema.Table) bool { return isAffected[t.OID] || isAffected[t.Sequence.OwnerTable] }
@@ -129,6 +125,17 @@ func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog,
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// listDependencies includes the sequences in the defaults of the relation or domain oid.
+func listDependencies(catalog *schema.Catalog, oid schema.OID) []schema.OID {
+	if relation := catalog.GetTable(oid); relation != nil {
+		return relation.Dependencies
+	}
+	if u, isType := catalog.GetDescriptor(oid).(*schema.UserType); isType && u.Domain != nil {
+		return schema.ListDefaultSequences(u.Domain.Default)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ const (
 // skipRule determines how far a recovery of the global group advances a sequence.
 type skipRule struct {
 	relation *schema.Table
-	// isNarrow is set if the sequence, its owner or a column with it in its default has the type smallint or integer.
+	// isNarrow is set if the sequence, its owner, or a column or domain with it in its default has the type smallint or integer.
 	isNarrow bool
 }
 
@@ -51,6 +51,11 @@ func listSkipRules(catalog *schema.Catalog, isSelected func(*schema.Table) bool)
 			for _, sequence := range schema.ListDefaultSequences(column.Default) {
 				addUse(sequence, column.Type)
 			}
+		}
+	}
+	for domain := range catalog.ListDomains {
+		for _, sequence := range schema.ListDefaultSequences(domain.Default) {
+			addUse(sequence, domain.BaseType)
 		}
 	}
 	for _, relation := range relations {
