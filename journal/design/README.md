@@ -111,6 +111,7 @@
 | [What a local commit costs](local-commit-cost.md) | Log entries and messages of a checkout |
 | [Routing clients to the leaders](leader-routing.md) | Saving the hop from a follower, with ordinary drivers |
 | [The cost that does not depend on the rate](fixed-cost.md) | Timers and messages of an idle cluster |
+| [Fewer wake-ups of an idle node](shared-ticks.md) | Ticks that all nodes share, and timers with slack |
 | [What takes one region past the latency objective](tail-latency.md) | The waits of a slow checkout, bursts of background work, and scheduling |
 | [Why a checkout costs more in five regions](five-region-cost.md) | Wake-ups of lightly loaded nodes, not log shipping |
 | [The CPU budget of five regions](cpu-budget.md) | The distance to the floor by layer; syncs that only seem cheaper |

@@ -12,16 +12,21 @@ A temporary counter gave these frames a second, per idle node of `regionsql sim`
 | --- | --- | --- | --- | --- |
 | Heartbeats and their replies, between regions | 71 | 26 | 38 | 18 |
 | The same inside the region | 28 | 0 | 153 | 74 |
-| Keepalives | 26 | 17 | 13 | 37 |
+| Keepalives | 24 | 17 | 13 | 37 |
 | Probes of the two neighbours | 40 | 40 | 40 | 40 |
 | All frames | 342 | 260 | 348 | 275 |
 | Writes | 329 | 244 | 345 | 261 |
 | Wake-ups of the event loop | 327 | 263 | 322 | 285 |
 
+In virtual time, an idle node of 300 with the shop's tables and no further ranges sent 228 heartbeats, replies and keepalives inside its region before, with the probes, and 189 after.
+Between regions it sent 31 and 18. Its unused peers were few, so the limit on their heartbeats is measured only by its test.
+
 ## Changes
 
 - **Receipts.** A one-way message has an unused header field. It now names the connections on which its sender has received messages. That proves both
   directions, so it postpones the next heartbeat and replaces those connections' keepalives. A node with no message for the peer sends one keepalive for all.
+- **A message also acknowledges such a keepalive,** so a read replica needs no heartbeats to monitor its source. This came later, and is not in the table. With [shared ticks](shared-ticks.md) it took
+  the heartbeats inside a region of 12 nodes from 57 to 30 a second.
 - **Distant clocks are measured each 3 s,** not each second: their error is half a round trip anyway. A measurement far above the known round trip restores the short interval.
 - **A probe also measures the clock,** so a neighbour that bounds the clock needs no heartbeat beside it.
 - **Unused peers share ten heartbeats a second,** the longest unmeasured first. That changes nothing below 50 of them, and turns 60 heartbeats a second into 10 with 300 (computed).
@@ -31,7 +36,7 @@ A temporary counter gave these frames a second, per idle node of `regionsql sim`
 
 ## Cost
 
-The longest time until a peer was unreachable, in ms of virtual time, over 60 phases of the fault:
+The longest time until a peer was unreachable, in ms of virtual time, over 60 phases of the fault. `TestFailureIsDetectedDuringAStream` keeps it within 600 and 1,300.
 
 | Traffic | Fault | Round trip of 1 ms, before | After | 100 ms, before | After |
 | --- | --- | --- | --- | --- | --- |
@@ -47,6 +52,7 @@ its first use finds that out in the usual time.
 | Option | Outcome |
 | --- | --- |
 | A receipt counts exactly as a reply does | Up to 200 ms later than before, since a receipt waits for a tick at both ends. The postponed heartbeat now has a shorter timeout |
+| A heartbeat at the first tick without a receipt | Shared ticks put the receipts at the very boundary, and heartbeats rose from 37 to 57 a second. A receipt's age is now rounded to the nearest tick |
 | A receipt states its age, and the timeout starts at the arrival that it reports | Exact in the last row above, but a pause of 300 ms would close a peer's connections. Not built |
 | A receipt ends the wait for a heartbeat | A backlog delivers old receipts long after the other direction has failed. Not built |
 | Learn of distant peers from those that watch them | It says nothing about this node's link, which is what a relay replaces. Not built |
