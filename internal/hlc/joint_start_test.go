@@ -51,6 +51,28 @@ func TestS2StartNeedsTheAgreementOfAReachableQuorum(t *testing.T) {
 	}
 }
 
+// The first peer is within E of this clock, and completes its quorum.
+func TestS2QuorumOfTwoStartsUnlessTheThirdClockMayServe(t *testing.T) {
+	for name, test := range map[string]struct {
+		third     peerClock
+		isServing bool
+	}{
+		"beyond E from both":  {peerClock{100 * millisecond, millisecond, true}, true},
+		"within E of a peer":  {peerClock{90 * millisecond, millisecond, true}, false},
+		"imprecisely sampled": {peerClock{100 * millisecond, 20 * millisecond, true}, false},
+		"serving":             {peerClock{100 * millisecond, millisecond, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				clock := startClock(0)
+				clock.SetQuorumCheck(func(peers []uint32) bool { return len(peers) > 0 })
+				runHeartbeatRound(clock, []peerClock{{45 * millisecond, millisecond, true}, test.third})
+				expectServing(t, clock, test.isServing)
+			})
+		})
+	}
+}
+
 func TestS2ClockConfirmedWithoutQuorumIsValidatedAgain(t *testing.T) {
 	for _, skew := range []time.Duration{0, regionOffset} {
 		synctest.Test(t, func(t *testing.T) {

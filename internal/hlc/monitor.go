@@ -283,7 +283,7 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	if votes.total <= 1 && (c.state != stateStepped || now-c.stepTime >= trustedPeerTimeout) {
 		votes = c.countVotesLocked(base, false) // Most of the cluster restarted or stepped.
 	}
-	if votes.within > votes.exceeded || !c.isRefutedLocked(votes) && 2*votes.plausible > votes.total {
+	if votes.within > votes.exceeded || !c.isRefutedLocked(votes) && 2*votes.plausible > votes.total || c.hasExclusiveQuorumLocked(base) {
 		c.acceptStepLocked()
 	}
 }
@@ -322,6 +322,22 @@ func (c *Clock) listAgreeingPeersLocked(base Timestamp) (peers []uint32) {
 		}
 	}
 	return peers
+}
+
+// hasExclusiveQuorumLocked reports whether a quorum agrees with base, and no other peer can be confirmed at the same time: each
+// is untrusted, and provably more than E from every agreeing clock. Such peers then do not count against base.
+func (c *Clock) hasExclusiveQuorumLocked(base Timestamp) bool {
+	agreeingPeers := c.listAgreeingPeersLocked(base)
+	for peer, other := range c.samples {
+		mayAgreeWith := func(member sample) bool {
+			return other.base.Sub(member.base).Abs()-other.uncertainty-member.uncertainty <= c.maxOffset
+		}
+		if !slices.Contains(agreeingPeers, peer) && (other.trusted || mayAgreeWith(sample{base: base}) ||
+			slices.ContainsFunc(agreeingPeers, func(member uint32) bool { return mayAgreeWith(c.samples[member]) })) {
+			return false
+		}
+	}
+	return len(agreeingPeers) > 0 && c.hasQuorum != nil && c.hasQuorum(agreeingPeers)
 }
 
 // agreesWithServingPeersLocked reports whether base is estimated within E of every trusted peer, one of which is confirmed.

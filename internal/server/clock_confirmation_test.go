@@ -45,6 +45,28 @@ func TestS2NodeStartsBesideVotersWithExcludedClocks(t *testing.T) {
 	})
 }
 
+// Node 3 is one of only two peers, so no majority of the peers agrees with a correct clock.
+func TestS2TwoOfThreeNodesStartBesideAnExcludedClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		skews := map[clusterid.NodeID]time.Duration{}
+		cluster, clocks := startWithClocks(t, 1, skews)
+		skews[3] = 2 * time.Second
+		clocks[3].SetSkew(skews[3])
+		time.Sleep(10 * time.Second)
+		for _, restarted := range [][]clusterid.NodeID{{1}, {1, 2}, {1, 2, 3}} {
+			cluster.Kill(restarted...)
+			cluster.Restart(restarted...)
+			time.Sleep(20 * time.Second)
+			for node, clock := range clocks {
+				if isTrusted := clock.IsTrusted(); isTrusted != (skews[node] == 0) {
+					t.Fatalf("after a restart of %v, node %d has the skew %v, and IsTrusted() = %t", restarted, node, skews[node], isTrusted)
+				}
+			}
+		}
+		servertest.Execute(t, cluster.Connect(1), "CREATE TABLE prices () WITH (locality = 'global')")
+	})
+}
+
 // The round trip of 80 ms proves no offset of 85 ms, so node 3 would keep serving beside the others, and read stale rows.
 func TestS2RestartedQuorumYieldsToTheOnlyServingClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -498,6 +498,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An orderly restart disconnected a distant listener](restart-disconnects-listener.md) | A stopping node waits while its followers poll |
 | [An unread slot showed `reserved` after a recovery had taken its changes](unread-slot-outlives-recovery.md) | The check of the quotas invalidates it |
 | [Restarted voters with wrong clocks served beside the only running node](restarted-quorum-outvotes-serving-clock.md) | A starting clock wins no tie against a serving one |
+| [One wrong clock kept the other two nodes from restarting](wrong-clock-blocks-two-of-three.md) | A peer that cannot be confirmed does not count against a quorum |
 | [A node with a correct clock did not start beside excluded clocks](excluded-clocks-block-start.md) | The agreement of all serving peers replaces that of a quorum |
 | [Long keys made a bulk commit as large as its rows](long-keys-fill-bulk-commit.md) | A chunk grows with its first key |
 | [A failing archive raised no problem](failing-archive-raises-no-problem.md) | The problem `archive_stalled` |

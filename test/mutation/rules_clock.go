@@ -20,6 +20,7 @@ var clockMutations = []mutation{
 	{"tools/faults", "TestS2StepsLeaveNoReadStale", "transport/heartbeat.go", ", Spread: reply.Spread", ""},
 	{"tools/faults", "TestS2DriftPastTheBoundStopsOnlyTheDriftingNodes", "hlc/monitor.go", "2*nearerCount > clockCount", "false"},
 	{"hlc", "TestS2StartNeedsTheAgreementOfAReachableQuorum", "hlc/monitor.go", " || c.isProvisional && !c.lacksQuorumLocked()", ""},
+	{"hlc", "TestS2QuorumOfTwoStartsUnlessTheThirdClockMayServe", "hlc/monitor.go", "return mayAgreeWith(c.samples[member])", "return false"},
 	{"server", "TestS2RestartedQuorumYieldsToTheOnlyServingClock", "hlc/monitor.go", "clockCount = 0", "clockCount = 1"},
 	{"server", "TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock", "hlc/bounds.go", "s.spread.Above+", ""},
 	{"hlc", "TestS2ClockConfirmedWithoutQuorumIsValidatedAgain", "hlc/monitor.go", "c.state != stateTrusted || c.isProvisional", "c.state != stateTrusted"},
