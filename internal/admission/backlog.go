@@ -4,7 +4,7 @@ import "time"
 
 // The backlog of a stall shrinks, and that of an overload grows, or stays once all clients wait. So a backlog is
 // sustained once its peak in one backlogInterval has reached minSustainedRatio times that of the interval before. That
-// state ends after recoveryTime without a backlog: near saturation half of the passes leave none, but no burst could drain.
+// state ends after recoveryTime without a backlog or saturation: a saturated node could drain no burst.
 const (
 	backlogInterval   = 500 * time.Millisecond
 	minSustainedRatio = 0.95
@@ -14,18 +14,25 @@ const (
 // backlogTracker tells a sustained overload from a burst.
 type backlogTracker struct {
 	isSustained bool
-	// lastBacklogAt is the time of the last pass that left waiters over.
-	lastBacklogAt time.Time
+	// lastBacklogAt is the time of the last pass that left waiters over, and lastSaturatedAt that of the last saturated one.
+	lastBacklogAt, lastSaturatedAt time.Time
 	// These describe the current backlog. intervalEnd is zero if there is none.
 	intervalEnd                  time.Time
 	peakCount, previousPeakCount int
 }
 
-// recordPass takes the number of waiters that a pass has left over.
-func (b *backlogTracker) recordPass(waiterCount int) {
+// recordPass takes the number of waiters that a pass has left over. Near saturation half of the passes leave none, so
+// with isSaturated only a gap of overloadWindow ends a backlog.
+func (b *backlogTracker) recordPass(waiterCount int, isSaturated bool) {
 	now := time.Now()
+	if isSaturated {
+		b.lastSaturatedAt = now
+	}
 	if waiterCount == 0 {
-		*b = backlogTracker{isSustained: b.isSustained && now.Sub(b.lastBacklogAt) < recoveryTime, lastBacklogAt: b.lastBacklogAt}
+		if !isSaturated || now.Sub(b.lastBacklogAt) >= overloadWindow {
+			b.intervalEnd, b.peakCount, b.previousPeakCount = time.Time{}, 0, 0
+		}
+		b.isSustained = b.isSustained && min(now.Sub(b.lastBacklogAt), now.Sub(b.lastSaturatedAt)) < recoveryTime
 		return
 	}
 	b.lastBacklogAt, b.peakCount = now, max(b.peakCount, waiterCount)

@@ -54,6 +54,8 @@ type Resource struct {
 
 // Controller admits the transactions that need one Resource. It is safe for concurrent use.
 type Controller struct {
+	// gateway is nil, or the controller of the gateway's own processors. Its sustained overload shortens the timeout here too.
+	gateway *Controller
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
 	// isSustained is that of the current overload's backlogTracker, and hasStandingQueue that of its quotaSizer.
@@ -78,6 +80,10 @@ func (c *Controller) Run(ctx context.Context, resource Resource) {
 	}
 }
 
+func (c *Controller) isInSustainedOverload() bool { return c != nil && c.isSustained.Load() }
+
+func (r *Resource) isSaturated() bool { return r.IsSaturated != nil && r.IsSaturated() }
+
 // detectOverload probes until one probe finds no queue, or all have found one for long enough.
 func (r *Resource) detectOverload(ctx context.Context) bool {
 	for start, slowCount := time.Now(), 1; r.MeasureQueueDelay() > targetQueueDelay && ctx.Err() == nil; slowCount++ {
@@ -93,8 +99,8 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	c.isOverloaded.Store(true)
 	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
-		waiterCount := c.startPass(sizer.getQuota(), backlog.isSustained, queueDelay > 0)
-		backlog.recordPass(waiterCount)
+		waiterCount := c.startPass(sizer.getQuota(), backlog.isSustained || c.gateway.isInSustainedOverload(), queueDelay > 0)
+		backlog.recordPass(waiterCount, queueDelay > targetQueueDelay && resource.isSaturated())
 		c.isSustained.Store(backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
 		sizer.recordPass(queueDelay, waiterCount > 0)

@@ -186,6 +186,7 @@ func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
 			n.offerLoad(1, [classCount]float64{Read: 6})()
 			time.Sleep(2 * overloadWindow)
 		}
+		time.Sleep(2 * recoveryTime)
 		burst := [classCount]float64{Read: 10}
 		reads := n.offerLoad(1, burst)()[Read]
 		if reads.refusedCount == 0 || reads.maxWait > 2*sustainedTimeout {

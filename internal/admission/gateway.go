@@ -75,13 +75,13 @@ func (g *Gateway) Run(ctx context.Context, config GatewayConfig) {
 	}
 }
 
-// probeLocalNode returns when ctx ends. While this node is saturated and refuses its excess, its passes also wait for
-// the busiest peer. A longer queue there would gain little, and would delay that peer's own refusals.
+// probeLocalNode returns when ctx ends. While this node has no spare processor, its passes also wait for
+// the busiest peer. A longer queue there would gain little, would hide this node's backlog, and would delay refusals.
 func (g *Gateway) probeLocalNode(ctx context.Context, config *GatewayConfig) {
 	isSaturated := newSaturationCheck(config.MeasureBusyTime)
 	measureQueueDelay := func() time.Duration {
 		delay := config.MeasureQueueDelay()
-		if g.Local.isSustained.Load() && isSaturated() {
+		if delay > 0 && isSaturated() {
 			if peers := config.ListBackloggedPeers(); len(peers) > 0 {
 				delay += config.MeasurePeerQueueDelay(peers[0])
 			}
@@ -101,6 +101,7 @@ func (g *Gateway) probePeer(ctx context.Context, config *GatewayConfig, node clu
 		return
 	}
 	overloaded := &peer{Controller: NewController(), node: node}
+	overloaded.gateway = g.Local
 	overloaded.isLeader.Store(config.IsLeader(node))
 	g.editPeers(func(peers []*peer) []*peer { return append(peers, overloaded) })
 	overloaded.runOverload(ctx, resource)

@@ -39,7 +39,7 @@ func (s *quotaSizer) hasStandingQueue() bool { return s.latePassCount >= minLate
 
 func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
 	toleratedDelay := s.resource.ToleratedDelay
-	if s.resource.IsSaturated != nil && s.resource.IsSaturated() {
+	if s.resource.isSaturated() {
 		toleratedDelay = targetQueueDelay
 	}
 	if queueDelay > toleratedDelay {

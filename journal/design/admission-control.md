@@ -168,6 +168,18 @@ On a quiet machine, the chosen variant alternated with the old build three times
 
 A backlog that no longer grew then counted as sustained only after 2 s, which is the scenario's warm-up. It now does after 1 s unless it is shrinking.
 
+That still missed just above saturation: five regions on 8 cores at twice 2,000, which is 1.4 times what they commit. A log of the passes showed the cause. Until a backlog was sustained, a saturated gateway ignored
+its peers, moved its backlog to them, and emptied its own queue about once a second. So it never became sustained, and a session waited long in several steps before one was refused.
+
+| Variant, in consecutive runs | Goodput of operations, % | p99 of failures, ms |
+| --- | --- | --- |
+| Old | 139, 133 | 460, 480 |
+| The busiest peer counts only in a sustained overload | 158, 159 | **604, 998** |
+| Short gaps do not end a saturated node's backlog, and its peers' queues share its timeout | 125, 146, 158 | **1,361, 1,194, 643** |
+| That, and the busiest peer counts whenever the gateway has no spare processor (final) | 154, 141, 130 | 398, 470, **602** |
+
+The other figures of this section and the next predate the last two rows.
+
 ## A start at the full rate
 
 In those runs each cluster first got 4,400 checkouts a second right after its load. The old build refused 0, 29,378 and 10,985 operations, and the new one 6,924, 0 and 0.
