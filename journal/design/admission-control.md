@@ -155,7 +155,7 @@ The smaller quota also capped the refusals at that queue, and cheap reads displa
 spare processor anyway. Refusals in the first two seconds of an overload are later than they were, by design.
 
 With stolen time imitated by signals, nine nodes were each stopped for 5 to 35 ms, a quarter of the time, and rarely for 250 ms. At 3,000 checkouts a second on 12 cores, in one run each,
-28 refusals became none, and the median checkout fell from 156 to 83 ms.
+28 refusals became none, and the median checkout fell from 156 to 83 ms. The final variant below also refused none, but had a median of 157 ms.
 
 On a quiet machine, the chosen variant alternated with the old build three times. The host withheld at most 2.2 s of CPU time in a run.
 
