@@ -59,3 +59,42 @@ func TestWitnessAsksForCheckpointsOnlyWhileItHasEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestWitnessReleasesEntriesAfterTheRemovalOfALaggingStandby(t *testing.T) {
+	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
+		c.crash(6)
+		placement := *c.topology.Groups[regionalGroup]
+		placement.Standbys = []clusterid.NodeID{4, 6}
+		c.publishPlacement(&placement)
+		c.write(regionalGroup, 3, 100)
+		c.waitForReplicas(regionalGroup, 4)
+		c.dropFlushedEntries(4)
+		hasEntries := func() bool {
+			return c.describeWitness(5).GetLastRange().FirstIndex <= c.getStatus(4, regionalGroup).DurableIndex
+		}
+		c.requireThroughout("the witness retains the entries for node 6", 3*copyStateInterval, hasEntries)
+		c.placeWitnesses(4, 5)
+		c.waitUntil("the witness releases the entries", 3*copyStateInterval, func() bool { return !hasEntries() })
+	})
+}
+
+func TestWitnessReleasesEntriesThatArriveAfterTheirCheckpoint(t *testing.T) {
+	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
+		c.isolate(5)
+		c.write(regionalGroup, 3, 100)
+		c.waitForReplicas(regionalGroup, 4)
+		c.requireNoError(c.nodes[4].engine.Flush())
+		standby, m := c.nodes[4].manager, c.nodes[5].manager
+		standby.refreshDurableIndexes()
+		standby.lock()
+		reply := standby.describeCopies(regionalGroup)
+		standby.mu.Unlock()
+		m.lock()
+		m.witnesses[regionalGroup].handleMessage(4, reply)
+		m.mu.Unlock()
+		c.network.Heal()
+		c.waitUntil("the witness releases the entries", 5*copyStateInterval, func() bool {
+			return c.describeWitness(5).GetLastRange().FirstIndex > reply.checkpointIndex
+		})
+	})
+}

@@ -33,6 +33,8 @@ type groupWitness struct {
 	lastIndex uint64
 	// lastDataIndex is at least the last of them that is not empty.
 	lastDataIndex uint64
+	// releasedIndex is the last of them that the store has released after a reply.
+	releasedIndex uint64
 	pendingClosed shipping.ClosedQueue
 	leader        clusterid.NodeID
 	leaderTerm    uint64
@@ -100,7 +102,7 @@ func (w *groupWitness) handleTick(t tick) {
 	last, isDue := m.witnessStore.GetAcceptedRange(id), t.crosses(copyStateInterval)
 	switch {
 	case w.isListed():
-		if isDue && w.awaitsCheckpoint(w.lastDataIndex) || !last.IsContiguous {
+		if isDue && w.releasedIndex < w.lastDataIndex || !last.IsContiguous {
 			w.requestCopyStates(w.placement.Standbys)
 		}
 	case w.isSuperseded(last):
@@ -174,7 +176,10 @@ func (w *groupWitness) handleMessage(from clusterid.NodeID, body messageBody) {
 	switch body := body.(type) {
 	case *copyState:
 		w.replies[from] = *body
-		w.manager.witnessStore.SetCheckpoints(w.placement.ID, w.listCheckpoints()...)
+		if checkpoints := w.listCheckpoints(); len(checkpoints) > 0 {
+			w.manager.witnessStore.SetCheckpoints(w.placement.ID, checkpoints...)
+			w.releasedIndex = min(slices.Min(checkpoints), w.lastIndex)
+		}
 	case *entryBatch:
 		if body.IsForWitness && w.isListed() {
 			w.handleEntryBatch(from, &body.EntryBatch)
