@@ -109,6 +109,16 @@ func TestPlanChoiceCallsNoRoutine(t *testing.T) {
 	})
 }
 
+func TestRowFilterCallsNoRoutine(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, `CREATE TABLE offers (id int PRIMARY KEY, price bigint);
+			CREATE FUNCTION draw_price() RETURNS bigint STABLE LANGUAGE sql AS $$ SELECT nextval('public.numbers') + count(*) FROM public.stock $$`)
+		// No row reaches the condition.
+		expectResults(t, connection, "SELECT id FROM offers WHERE price > draw_price()", "[] SELECT 0")
+		expectResults(t, connection, "SELECT nextval('numbers')", "[[1]]")
+	})
+}
+
 func TestPlanChoiceCallsARoutineThatUsesNoTable(t *testing.T) {
 	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		// Any body may use a domain, and the check of this one reads a table.

@@ -57,8 +57,10 @@ func TestFollowerIsBypassedForAKeyAfterConsecutiveRefusals(t *testing.T) {
 			t.Error("the follower was bypassed for other keys")
 		}
 		time.Sleep(keyRefusalPolicy.bypassDuration + time.Millisecond)
-		if !readKey("hot", true) || !readKey("hot", true) {
-			t.Error("the follower did not get the two reads that make it request a lease")
+		for index := range 2 {
+			if !readKey("hot", true) {
+				t.Errorf("the follower did not get read %d of the two that make it request a lease", index+1)
+			}
 		}
 	})
 }
