@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
 
@@ -72,4 +73,26 @@ func TestSuspensionOfBothClocksStillGivesAStaleRead(t *testing.T) {
 		cluster.Network.Heal()
 		expectStaleRead(t, reader)
 	})
+}
+
+// The round trip of 80 ms cannot prove that an offset of 110 ms exceeds the bound of 50 ms. It proves one of 2 s.
+func TestUnprovableClockErrorStillGivesAStalledStart(t *testing.T) {
+	for skew, isTrustExpected := range map[time.Duration]bool{110 * time.Millisecond: false, 2 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			skews, clocks := map[clusterid.NodeID]time.Duration{}, map[clusterid.NodeID]*hlc.Clock{}
+			cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Configure: func(node clusterid.NodeID, config *server.Config) {
+				clocks[node] = config.Clock
+				config.Clock.SetSkew(skews[node])
+			}})
+			cluster.Kill(1, 2, 3)
+			skews[3] = skew
+			cluster.Restart(1, 2, 3)
+			time.Sleep(time.Minute)
+			for _, node := range []clusterid.NodeID{1, 2} {
+				if isTrusted := clocks[node].IsTrusted(); isTrusted != isTrustExpected {
+					t.Errorf("IsTrusted() = %t on node %d beside a skew of %v, expected %t; %s", isTrusted, node, skew, isTrustExpected, removalHint)
+				}
+			}
+		})
+	}
 }

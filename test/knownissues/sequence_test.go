@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -41,6 +43,26 @@ func TestPartialRecoveryStillGivesRepeatedValuesOfASequenceWithoutAColumn(t *tes
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(DISTINCT owned) = 10000 FROM invoices")
 		if servertest.QueryValue[bool](t, connection, "SELECT count(DISTINCT unowned) = 10000 FROM invoices") {
 			t.Errorf("the unowned sequence returned 10000 distinct values, expected duplicates; %s", removalHint)
+		}
+	})
+}
+
+// A default that names its sequence as text records no dependency, so the range of its column does not limit the skip.
+func TestSequenceNamedAsTextStillGivesValuesBeyondItsColumn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE s2;
+			CREATE TABLE items (by_oid int DEFAULT nextval('s1'), by_text int DEFAULT nextval('s2'::text)) WITH (locality = 'global')`)
+		cluster.Kill(1, 2)
+		_, err := cluster.Recover(t.Context(), 3, servertest.RecoverOptions{
+			Name: "global", AcceptsDataLoss: true, DestroyedRegions: []string{"us-east", "us-west"}, Timeout: 2 * time.Minute,
+		})
+		testutil.RequireNoError(t, err)
+		servertest.Execute(t, connection, "INSERT INTO items (by_text) VALUES (0)")
+		_, err = connection.Exec(t.Context(), "INSERT INTO items (by_oid) VALUES (0)")
+		if servertest.GetSQLState(err) != pgerrcode.NumericValueOutOfRange {
+			t.Errorf("the default of by_text gives the error %v, expected 22003; %s", err, removalHint)
 		}
 	})
 }

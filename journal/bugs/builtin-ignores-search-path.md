@@ -1,0 +1,7 @@
+# A built-in function ignores its position in the search path
+
+**Found by** a model, while it wrote the expected failures for [falsely immutable indexes](index-outlives-its-expression.md).
+
+**How it showed.** With `search_path = other, pg_catalog`, `abs(-1)` calls the built-in function although `other.abs(int)` exists. By PostgreSQL's documented rule the earlier schema wins; no server was compared.
+
+**Open.** The cause has not been examined. The expected failure is `TestSearchPathStillGivesTheBuiltinOfTheSameSignature`.
