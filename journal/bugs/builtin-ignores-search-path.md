@@ -4,4 +4,6 @@
 
 **How it showed.** With `search_path = other, pg_catalog`, `abs(-1)` calls the built-in function although `other.abs(int)` exists. By PostgreSQL's documented rule the earlier schema wins; no server was compared.
 
-**Open.** The cause has not been examined. The expected failure is `TestSearchPathStillGivesTheBuiltinOfTheSameSignature`.
+**Cause,** by reading. `selectRoutine` lets a built-in function hide each routine with the same argument types, without consulting the search path.
+
+**Open.** No fix has been tried. One must keep stored expressions bound, in which an unqualified name means the built-in function. The expected failure is `TestSearchPathStillGivesTheBuiltinOfTheSameSignature`.
