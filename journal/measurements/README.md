@@ -10,6 +10,7 @@
 | [The rate that holds for 60 s](sustained-rate.md) | Sustained checkout rates against release 0.2.0 |
 | [Correcting the zones and the rate search](zones-and-search.md) | The delay between zones, the rate search and PostgreSQL's set-up |
 | [Sustained rates against 0.3.0](rates-against-0.3.0.md) | Each run of 60 s, and what missed first |
+| [Sustained rates against 0.4.0](rates-against-0.4.0.md) | Five regions with and without zones, and the fixed part of the CPU time |
 | [Figures from before 0.3.0](figures-before-0.3.0.md) | All runs of rates, hot rows, faults and bursts, beside release 0.2.0 |
 | [Acceptance tests of region loss](region-loss-acceptance.md) | What the strict seeds and the shop on real processes found |
 | [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
