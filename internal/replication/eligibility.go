@@ -19,6 +19,9 @@ const (
 	maxGlobalLeaderLatency = 50 * time.Millisecond
 	// A new global leader that is able to lead does so for this long, so that no commit waits for two changes.
 	minGlobalLeadershipDuration = 4 * time.Second
+	// preferredVoterDelay postpones an optional transfer of the global leadership to any voter but the first. The
+	// transport redials unreachable peers once a second, so it may notice voters that return together that far apart.
+	preferredVoterDelay = time.Second
 )
 
 // eligibility ranks a node as a leader.
@@ -119,10 +122,14 @@ func (l *leadership) chooseSuccessor() (successor uint64) {
 
 func (l *leadership) getEarliestTransferTime(successor uint64) time.Duration {
 	earliest := l.getFollower(successor).eligibleSince + stabilizationDelay
-	if l.group.isGlobal() {
-		return max(earliest, l.electedAt+minGlobalLeadershipDuration)
+	if !l.group.isGlobal() {
+		return earliest
 	}
-	return earliest
+	isOptional := l.member.manager.getEligibility(l.group) >= l.getFollower(successor).eligibility
+	if isOptional && getNode(successor) != l.group.placement.Voters[0] {
+		earliest += preferredVoterDelay
+	}
+	return max(earliest, l.electedAt+minGlobalLeadershipDuration)
 }
 
 // canTakeOver refuses a degraded voter, unless the leader must leave.
