@@ -524,3 +524,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [No node found its network slow at cluster version 6](probe-replies-were-dropped.md) | Heartbeats and probes share one decoder |
 | [A witness retained entries that every standby had made durable](witness-retains-covered-entries.md) | It asks for checkpoints until it has released them |
 | [The global leadership could return in two transfers](global-leadership-returns-twice.md) | An optional transfer waits one redial interval for the first voter |
+| [A reference PostgreSQL server could lose its port](reference-server-loses-its-port.md) | The port stays in `TIME_WAIT` until the server binds it |

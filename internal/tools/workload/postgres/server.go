@@ -135,7 +135,7 @@ func (s *Server) initializePrimary(ctx context.Context) error {
 
 // startProcess starts a postmaster on the named data directory and returns its URL.
 func (s *Server) startProcess(ctx context.Context, name string, options []string) (string, error) {
-	port, err := findFreePort()
+	port, err := reservePort()
 	if err != nil {
 		return "", err
 	}
@@ -190,11 +190,23 @@ func (p *process) waitUntilReady(ctx context.Context, url string) error {
 	}
 }
 
-func findFreePort() (int, error) {
+// reservePort returns a free port with a connection in TIME_WAIT. For that time the kernel assigns the
+// port to no other socket, but PostgreSQL, which sets SO_REUSEADDR, can bind it.
+func reservePort() (int, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return 0, err
 	}
 	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port, nil
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		return 0, err
+	}
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	if err != nil {
+		return 0, err
+	}
+	// The side that closes first enters TIME_WAIT.
+	return listener.Addr().(*net.TCPAddr).Port, accepted.Close()
 }
