@@ -44,9 +44,11 @@ type indexEntries struct {
 
 // EntryList collects index entries. The zero value is empty.
 type EntryList struct {
-	indexes   []*indexEntries
-	memory    arena.Arena[byte]
-	byteCount int
+	indexes []*indexEntries
+	// deferredRows are the keys of the rows that an ordinary batch must process.
+	deferredRows [][]byte
+	memory       arena.Arena[byte]
+	byteCount    int
 }
 
 // Add copies an entry of the row at sourceKey. isUnique is set if another row can have key.
@@ -58,6 +60,12 @@ func (l *EntryList) Add(sourceKey, key []byte, value kvrow.Row, isUnique bool) {
 	}
 	l.appendEntries(isUnique, added)
 	l.byteCount += len(data) + int(unsafe.Sizeof(added))
+}
+
+// DeferRow leaves the row at sourceKey, of which l has no entries, to an ordinary batch.
+func (l *EntryList) DeferRow(sourceKey []byte) {
+	l.deferredRows = append(l.deferredRows, l.memory.Clone(sourceKey))
+	l.byteCount += len(sourceKey) + int(unsafe.Sizeof(sourceKey))
 }
 
 // appendEntries adds entries of one index.
@@ -77,5 +85,6 @@ func (l *EntryList) appendList(other *EntryList) {
 	for _, index := range other.indexes {
 		l.appendEntries(index.isUnique, index.entries...)
 	}
+	l.deferredRows = append(l.deferredRows, other.deferredRows...)
 	l.byteCount += other.byteCount
 }

@@ -56,6 +56,9 @@ func (w *worker) startSortedBatch(ctx context.Context, batches *errgroup.Group) 
 				return err
 			}
 		}
+		if err := w.commitRows(ctx, list.deferredRows); err != nil {
+			return err
+		}
 		started.totals = totals
 		w.registry.metrics.rows.WithLabelValues(w.record.Kind).Add(float64(totals.RowCount))
 		return nil
@@ -156,9 +159,14 @@ func (w *worker) commitEntries(ctx context.Context, index *indexEntries) error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(doubtfulRows, bytes.Compare)
+	return w.commitRows(ctx, doubtfulRows)
+}
+
+// commitRows passes the rows at sourceKeys, which may repeat, through ordinary batches.
+func (w *worker) commitRows(ctx context.Context, sourceKeys [][]byte) error {
+	slices.SortFunc(sourceKeys, bytes.Compare)
 	return w.runPaced(ctx, func(ctx context.Context, start func(int, func() error) error) error {
-		for keys := range slices.Chunk(slices.CompactFunc(doubtfulRows, bytes.Equal), maxLockingBatchRows) {
+		for keys := range slices.Chunk(slices.CompactFunc(sourceKeys, bytes.Equal), maxLockingBatchRows) {
 			if err := start(0, func() error {
 				_, err := w.commitBatch(ctx, keys)
 				return err

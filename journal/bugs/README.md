@@ -453,7 +453,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A forwarded write saw the state of another connection](forwarded-write-has-foreign-state.md) | Custom settings and notification channels of a pooled worker |
 | [An index outlived the meaning of its expression](index-outlives-its-expression.md) | Deleted rows returned; a rewrite used two bodies of one function |
 | [A schema that the search path named twice made its functions ambiguous](repeated-schema-in-search-path.md) | Each schema is searched once |
-| [A built-in function ignores its position in the search path](builtin-ignores-search-path.md) | Open |
+| [A built-in function ignores its position in the search path](builtin-ignores-search-path.md) | The earlier schema wins, unless that would lend privileges |
+| [An index kept the entry of a row that was deleted during its build](online-build-leaves-entries.md) | Such rows record their entries |
+| [An overload that no index calls could not be changed](uncalled-overload-is-a-dependency.md) | Polymorphic arguments and records get their types |
 | [An overload that an index called could be replaced](search-path-selects-another-overload.md) | A name that depends on the search path rules out no overload |
 | [The status page called tables safe that a recovery would lose](status-misreports-region-loss.md) | The list follows the copies that answer, and not the settings |
 | [Locks, recent writes, streams and exported snapshots exceeded the memory limit](accumulated-memory-was-unbounded.md) | Each has a budget or a limit, and the largest consumer reaches its share first |

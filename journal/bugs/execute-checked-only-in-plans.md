@@ -20,5 +20,7 @@ can avoid the call at the insert and make it at the deletion. So the owner needs
 **Regressions.** A model that reviewed the fix found that two functions in a table's checks evicted each other from a cache of one grant, so each call listed the user's memberships.
 The cache is now a map, and `DropPrivilegesTo` keeps its latest result. Only a timed script shows that. Still open: `CREATE TABLE AS` repeats the checks of a domain column, and so needs `EXECUTE` on their functions.
 
+`EXPLAIN` also skipped the check, because its plan did not take over the calls of the explained one. `privileges.sql` has that case too.
+
 **Cost.** A lookup in a map for each call in a table's expression. DDL on an empty table accepts a function that its author cannot call, and the first
 row fails; PostgreSQL refuses the DDL. A `DELETE` still needs `EXECUTE` on what an index function itself calls.

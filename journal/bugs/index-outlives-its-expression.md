@@ -15,7 +15,7 @@ It also bound a trigger to a namesake that returns another type.
 
 **Regressions.** A model that reviewed the fix found two. The search of a quoted body took every overload, and a name in a message of `RAISE`, for a callee.
 It now counts the arguments, and reads literals as statements only if some body has `EXECUTE`. A body may also change the case of its words and its final semicolon.
-Where several overloads remain, it compiles the calling statement (`Linker.MayCall`); all count as called if an argument is polymorphic, a record or an output parameter. A row outside a partial index could not be deleted if its key failed with `42601`, because the verification
+Where several overloads remain, it compiles the calling statement for [the types that it can know](uncalled-overload-is-a-dependency.md). A row outside a partial index could not be deleted if its key failed with `42601`, because the verification
 tolerated only a list of error classes. It now tolerates every error that the statement has caused. `stored_results.sql` and `false_immutable.sql` test both.
 The same model found that the verification locked the key that an excluded row would have, and so blocked the rows that share it. That read now takes no lock,
 unless it finds an entry of the row, and skips a key that is too long to be stored (`TestRowOutsideAPartialIndexLocksNoKeyOfIt`).

@@ -30,8 +30,8 @@ The verification also keeps a row from deleting another row's unique entry. A ra
 A row that the predicate now excludes may still have an entry. If the key has changed too, only a search finds it, and searching for every such row would make honest partial indexes slow.
 So routines count their steps that are not immutable (`Context.MutableStepCount`). A call without one has taken the same path at all times. The search runs only if both the predicate and the key had such a step.
 
-The writer cannot notice a surplus token of a GIN index, an entry that an online build has left, or a predicate whose built-in function another search path had shadowed.
-So readers of an index that calls a routine always read the row too, which also hides the entries that 0.4.0 has left. Such an entry can still hold a unique key,
+During an online build, [such rows record their entries](../bugs/online-build-leaves-entries.md). The writer cannot notice a surplus token of a GIN index.
+So readers of an index that calls a routine always read the row too, which also hides the entries that 0.4.0 has left. One of those can still hold a unique key,
 or return a row twice once its primary key is reused, until the index is created again.
 
 **Cost.** Those indexes are never covering. An `UPDATE` or `DELETE` that changes their entries makes one more request. Other indexes are unaffected.

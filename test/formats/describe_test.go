@@ -88,6 +88,8 @@ func (d *describer) describeFormats(version clusterversion.Version, released ent
 	describeRowFormats(described)
 	if version >= clusterversion.Version6 {
 		describeOperationRecords(described)
+		rowKey := append(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 1, Class: 2}, 3, 4), 5)
+		described[entryKey{bytesCategory, "kv.entryRecordKey", "sample"}] = fmt.Sprintf("%x", kvkey.AppendEntryRecordKey(nil, rowKey, 6))
 	}
 	if released == nil {
 		released = described

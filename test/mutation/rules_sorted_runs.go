@@ -3,6 +3,8 @@ package main
 // sortedRunMutations remove the rules of loads, moves and index builds that write sorted runs.
 var sortedRunMutations = []mutation{
 	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "sql/dml/sorted_build.go", "b.rebuild.logsDeletions", "false"},
+	{"sql/dml", "TestS32RowLosesItsEntriesDuringAnOnlineChange", "sql/dml/rebuild.go", "b.state.MutableStepCount != stepCount", "b.state.MutableStepCount < stepCount"},
+	{"sql/dml", "TestS32RowLosesItsEntriesDuringAnOnlineChange", "sql/dml/sorted_build.go", "b.state.MutableStepCount != stepCount", "b.state.MutableStepCount < stepCount"},
 	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "jobs/sorted.go", "err == nil && segment.isUnique", "false"},
 	{"jobs", "TestS32SortedBuildFollowsWritesAfterItsSnapshot", "jobs/sorted.go", "|| i > 0 &&", "|| i < 0 &&"},
 	{"placement", "TestS4FormerOwnerServesOnlyTimestampsOfItsOwnership", "kv/replica/ownership.go",

@@ -70,6 +70,7 @@ func (s *statement) editCatalog() {
 	s.propagateTypeChanges()
 	s.checkNoChangeInProgress()
 	s.checkStoredResults()
+	s.recordFormerOverloads()
 	s.checkTemporaryDependencies()
 }
 

@@ -34,6 +34,7 @@ func ListStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 				storage = append(storage, kvkey.AppendDeletionLogKey(nil, span.Start))
 			}
 		}
+		storage = append(storage, dml.ListEntryRecordPrefixes(version, regions)...)
 		for _, index := range table.NewLayout(version, regions).Indexes {
 			for _, span := range index.ListSpans() {
 				storage = append(storage, span.Start)

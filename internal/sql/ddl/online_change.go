@@ -195,7 +195,7 @@ func (m *Manager) processChangeBatch(ctx context.Context, txn kv.Txn, batch *job
 	setStartTime(execution, source)
 	if batch.Entries != nil {
 		rows := pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{}))
-		return dml.DeriveEntries(environment, execution, source, rows, batch.Entries.Add)
+		return dml.DeriveEntries(environment, execution, source, rows, batch.Entries.Add, batch.Entries.DeferRow)
 	}
 	pass := rowPass{NeedsBackfill: change.NeedsBackfill}
 	for _, key := range source.ListEnforcedForeignKeys() {

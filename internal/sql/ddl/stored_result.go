@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -40,6 +42,23 @@ func (s *statement) checkStoredResults() {
 		s.checkCancellation()
 		for _, r := range redefinitions {
 			s.checkRedefinition(relation, r)
+		}
+	}
+}
+
+// recordFormerOverloads follows the edits of a statement. It maintains schema.Database.FormerOverloads.
+func (s *statement) recordFormerOverloads() {
+	for _, oid := range s.editor.ListChanged() {
+		old, current := s.base.GetRoutine(oid), s.editor.GetRoutine(oid)
+		if old == nil || current != nil && current.Name == old.Name || len(builtin.ListOverloads(old.Name)) == 0 ||
+			s.Context.Txn.GetClusterVersion() < clusterversion.Version6 {
+			continue
+		}
+		database := s.editor.GetDatabase(s.base.GetNamespace(old.Namespace).Database)
+		if database != nil && !slices.Contains(database.FormerOverloads, old.Name) {
+			database = schema.Clone(database)
+			database.FormerOverloads = append(database.FormerOverloads, old.Name)
+			s.editor.Put(database)
 		}
 	}
 }
@@ -98,17 +117,8 @@ func (s *statement) findRedefinition(original, current schema.Descriptor) redefi
 		return redefinition{}
 	}
 	oid, results := original.GetObject().OID, map[[2]schema.OID]bool{}
-	mayCall := func(caller, callee *schema.Routine) bool {
-		pair := [2]schema.OID{caller.OID, callee.OID}
-		if _, isKnown := results[pair]; !isKnown {
-			environment := s.newStoredEnvironment(s.base)
-			environment.IsStored = false // A quoted body has plain names.
-			environment.SearchPath = []string{s.base.GetNamespace(callee.Namespace).Name, s.base.GetNamespace(caller.Namespace).Name}
-			results[pair] = environment.Routines.MayCall(environment, caller, callee)
-		}
-		return results[pair]
-	}
 	return redefinition{original, func(relation *schema.Table, expressions []string) bool {
+		mayCall := (&callAnalysis{statement: s, relation: relation, expressions: expressions, results: results}).mayCall
 		// A quoted body loses an object that is dropped or renamed, and another one could then take its name.
 		return slices.Contains(s.base.ListEvaluationDependencies(relation, mayCall, expressions...), oid) &&
 			(isRedefined || !slices.Contains(s.editor.ListEvaluationDependencies(relation, nil, expressions...), oid))

@@ -1,6 +1,7 @@
 package dml_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 // Whatever the function returns meanwhile, each row has exactly one entry in each index, with its current values.
@@ -105,5 +108,72 @@ func TestRowLosesItsEntryAfterAChangeOfPredicateAndKey(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The builder and each write compute other keys, and each deletion finds the row outside the partial index.
+func TestS32RowLosesItsEntriesDuringAnOnlineChange(t *testing.T) {
+	const createIndex = "CREATE UNIQUE INDEX CONCURRENTLY ON t (get_key(n)) WHERE get_key(n) > 0"
+	for name, test := range map[string]struct{ setup, change string }{
+		"unique":  {"", createIndex},
+		"plain":   {"", "CREATE INDEX CONCURRENTLY ON t (get_key(n)) WHERE get_key(n) > 0"},
+		"global":  {"ALTER TABLE t SET (locality = 'global')", createIndex},
+		"rewrite": {createIndex, "ALTER TABLE t ALTER note TYPE int USING length(note)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+				builder, writer := cluster.Connect(1), cluster.Connect(1)
+				const rowCount = 200
+				servertest.Execute(t, builder, `CREATE TABLE t (id int PRIMARY KEY, n int, note text);
+					CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE RETURN $1 + coalesce(current_setting('test.shift', true)::int, 0)`)
+				servertest.Execute(t, builder, cmp.Or(test.setup, "SELECT"))
+				const insertMissingRows = "INSERT INTO t SELECT id, id + $1 FROM generate_series(1, $2::int) id ON CONFLICT (id) DO NOTHING"
+				servertest.Execute(t, builder, insertMissingRows, 0, rowCount)
+				changeResult := make(chan error, 1)
+				go func() {
+					_, err := builder.Exec(t.Context(), test.change)
+					changeResult <- err
+				}()
+				for id := 1; len(changeResult) == 0; id = id%rowCount + 1 {
+					servertest.Execute(t, writer, "SET test.shift = 1000")
+					servertest.Execute(t, writer, "UPDATE t SET n = id + 2000 WHERE id = $1 AND id % 3 > 0", id)
+					servertest.Execute(t, writer, "SET test.shift = -1000000")
+					servertest.Execute(t, writer, "DELETE FROM t WHERE id = $1 AND id % 3 < 2", id)
+					time.Sleep(10 * time.Millisecond)
+				}
+				testutil.RequireNoError(t, <-changeResult)
+				servertest.Execute(t, builder, insertMissingRows, 10000, rowCount)
+				const query = "SELECT count(*) FROM t WHERE get_key(n) BETWEEN 1 AND 20000 AND get_key(n) > 0"
+				if count := servertest.QueryValue[int](t, builder, query); count != rowCount {
+					t.Errorf("the index returns %d rows, expected %d", count, rowCount)
+				}
+				time.Sleep(75 * time.Second) // The entry records are collected.
+				if count := cluster.CountStoredRows(1, 2); name != "global" && count != 2*rowCount {
+					t.Errorf("the store has %d rows and entries, expected %d", count, 2*rowCount)
+				}
+			})
+		})
+	}
+}
+
+// The DELETE calls only the built-in sqrt, for which the row is outside the index.
+func TestRowLosesTheEntryOfAnOverloadOfABuiltin(t *testing.T) {
+	for _, change := range []string{"SELECT 1", "DROP SCHEMA other CASCADE"} {
+		connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
+		for _, statements := range []string{
+			`CREATE TABLE t (id int PRIMARY KEY, n int); CREATE SCHEMA other;
+				CREATE FUNCTION other.sqrt(int) RETURNS int IMMUTABLE RETURN 10;
+				CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN sqrt($1); END';
+				CREATE UNIQUE INDEX ON t (get_key(n)) WHERE get_key(n) > 0`,
+			"SET search_path = other, pg_catalog, public", "INSERT INTO t VALUES (1, 0)",
+			"RESET search_path", change, "DELETE FROM t", "INSERT INTO t VALUES (1, 4), (2, 100)",
+		} {
+			servertest.Execute(t, connection, statements)
+		}
+		const query = "SELECT count(*) FROM t WHERE get_key(n) BETWEEN 1 AND 20 AND get_key(n) > 0"
+		if rowCount := servertest.QueryValue[int](t, connection, query); rowCount != 2 {
+			t.Errorf("after %s the index returns %d rows, expected 2", change, rowCount)
+		}
 	}
 }

@@ -43,12 +43,18 @@ type rebuild struct {
 	logsDeletions bool
 	// callsRoutines is set if conversions or fills may do so.
 	callsRoutines bool
+	// hasEntryRecords is set if a row may need an entry record, whose key then has recordStorageID.
+	hasEntryRecords bool
+	recordStorageID uint32
 }
 
 // rebuiltRow replaces the target entries of one row. A primary entry comes first.
 type rebuiltRow struct {
 	oldOwner, newOwner     []byte
 	oldEntries, newEntries []rebuiltEntry
+	// oldRecordKey and newRecordKey are those of entry records, or nil. The former has recordedEntries.
+	oldRecordKey, newRecordKey []byte
+	recordedEntries            []rebuiltEntry
 }
 
 type rebuiltEntry struct {
@@ -97,6 +103,7 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 	for _, ordinal := range r.readOrdinals {
 		r.readColumns |= source.table.Columns[ordinal].ID.Set()
 	}
+	r.compileEntryRecords(source.table)
 	return r, r.compileFills(scope, source.table)
 }
 
@@ -207,11 +214,26 @@ func (b *batch) rebuildRow(change *rowChange) (err error) {
 		// An old row that cannot be converted has no entries, so the error does not matter.
 		rebuilt.oldOwner, rebuilt.oldEntries, _ = b.buildTargetEntries(change.oldRow, change.oldHome, false)
 	}
+	stepCount := b.state.MutableStepCount
 	if change.newRow != nil {
 		rebuilt.newOwner, rebuilt.newEntries, err = b.buildTargetEntries(change.newRow, change.newHome, true)
 	}
+	if b.usesEntryRecords() && err == nil {
+		if rebuilt.oldRecordKey = b.getEntryRecordKey(change.oldRow, change.oldHome); change.oldRow != nil {
+			rebuilt.oldOwner = b.getOwner(change.oldRow, change.oldHome)
+		}
+		if b.state.MutableStepCount != stepCount {
+			rebuilt.newRecordKey = b.getEntryRecordKey(change.newRow, change.newHome)
+		}
+	}
 	b.rebuiltRows = append(b.rebuiltRows, rebuilt)
 	return err
+}
+
+// getOwner returns the value of ownerColumn for a source row.
+func (b *batch) getOwner(row []types.Value, home clusterid.RegionID) []byte {
+	b.newKey = append(b.layout.Primary().AppendKey(b.newKey[:0], home, row), byte(home))
+	return b.rebuildMemory.bytes.Clone(b.newKey[kvkey.IndexPrefixLength:])
 }
 
 func (b *batch) buildTargetEntries(
@@ -236,8 +258,7 @@ func (b *batch) buildTargetEntries(
 	if err != nil {
 		return nil, nil, err
 	}
-	b.newKey = append(b.layout.Primary().AppendKey(b.newKey[:0], home, row), byte(home))
-	owner = memory.bytes.Clone(b.newKey[kvkey.IndexPrefixLength:])
+	owner = b.getOwner(row, home)
 	sourceHome := home
 	home, err = target.extendRow(s, converted)
 	if err == nil && isNew {
@@ -273,10 +294,10 @@ func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 	o := &entryOwners{}
 	var entries []rebuiltEntry
 	for _, row := range b.rebuiltRows {
-		entries = append(append(entries[:0], row.oldEntries...), row.newEntries...)
+		entries = append(append(append(entries[:0], row.recordedEntries...), row.oldEntries...), row.newEntries...)
 		for i, entry := range entries {
 			if entry.uniqueValues != nil {
-				ownHomeOnly := i < len(row.oldEntries) || b.rebuild.localIndexes[entry.index.OID]
+				ownHomeOnly := i < len(entries)-len(row.newEntries) || b.rebuild.localIndexes[entry.index.OID]
 				visitCompetingKeys(entry.index.Index, entry.key, ownHomeOnly, func(key []byte) bool {
 					o.add(key)
 					return true
@@ -297,6 +318,11 @@ func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 }
 
 func (b *batch) flushRebuiltRows() error {
+	if b.usesEntryRecords() {
+		if err := b.replaceEntryRecords(); err != nil {
+			return err
+		}
+	}
 	o, err := b.lockRebuiltEntries()
 	for i := 0; i < len(b.rebuiltRows) && err == nil; i++ {
 		err = b.deleteRebuiltEntries(o, &b.rebuiltRows[i])
@@ -311,20 +337,26 @@ func (b *batch) deleteRebuiltEntries(o *entryOwners, row *rebuiltRow) error {
 	if err := b.logDeletions(row); err != nil {
 		return err
 	}
-	for _, entry := range row.oldEntries {
-		if entry.uniqueValues != nil {
-			owner := &o.owners[o.find(entry.key)]
-			if isOwner := bytes.Equal(*owner, row.oldOwner); !isOwner && entry.index.IsPrimary() {
-				// The secondary keys end with the primary key, so they are not this row's either.
-				return nil
-			} else if !isOwner {
-				continue
+	var freedPositions []int
+	// A record lacks the entries of inverted indexes, and those of a writer from before cluster version 6.
+	for _, entries := range [][]rebuiltEntry{row.oldEntries, row.recordedEntries} {
+		for _, entry := range entries {
+			if entry.uniqueValues != nil {
+				position := o.find(entry.key)
+				if isOwner := bytes.Equal(o.owners[position], row.oldOwner); !isOwner && entry.index.IsPrimary() {
+					break // The secondary keys end with the primary key, so they are not this row's either.
+				} else if !isOwner {
+					continue
+				}
+				freedPositions = append(freedPositions, position)
 			}
-			*owner = nil
+			if err := b.state.Txn.Delete(entry.key); err != nil {
+				return err
+			}
 		}
-		if err := b.state.Txn.Delete(entry.key); err != nil {
-			return err
-		}
+	}
+	for _, position := range freedPositions {
+		o.owners[position] = nil
 	}
 	return nil
 }

@@ -32,9 +32,10 @@ func ListSortedIndexes(source *schema.Table, regions []string) (indexes []*table
 }
 
 // DeriveEntries is Backfill for a change with ListSortedIndexes, but passes the entries to add instead of writing them.
+// It passes a row that needs an entry record to deferRow instead.
 func DeriveEntries(
 	environment *plan.Environment, c *exec.Context, source *schema.Table, rows []kv.Pair,
-	add func(sourceKey, key []byte, value kvrow.Row, isUnique bool),
+	add func(sourceKey, key []byte, value kvrow.Row, isUnique bool), deferRow func(sourceKey []byte),
 ) error {
 	b, err := newBackfillWriter(environment, c, source)
 	if err != nil {
@@ -46,9 +47,13 @@ func DeriveEntries(
 		if err := decoder.Decode(pair.Key, pair.Row, b.oldRow); err != nil {
 			return err
 		}
+		stepCount := b.state.MutableStepCount
 		_, entries, err := b.buildTargetEntries(b.oldRow, kvkey.GetPartition(pair.Key).Home, true)
 		if err != nil {
 			return err
+		} else if b.state.MutableStepCount != stepCount && b.usesEntryRecords() {
+			entries = nil
+			deferRow(pair.Key)
 		}
 		for _, entry := range entries {
 			add(pair.Key, entry.key, entry.value, entry.uniqueValues != nil)

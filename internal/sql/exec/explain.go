@@ -57,6 +57,7 @@ func NewExplain(explained *Statement, options ExplainOptions) *Statement {
 		Writes:         options.RunsStatement && explained.Writes,
 		CallEffects:    effects,
 		Accesses:       explained.Accesses,
+		NamedCalls:     explained.NamedCalls,
 		Layout:         Layout{SlotCount: 1},
 		Root:           &explainNode{explained, options},
 		Outputs:        []Expr{NewColumnRef(resultType, 0)},

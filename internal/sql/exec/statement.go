@@ -70,6 +70,8 @@ type Statement struct {
 	// HasSessionLiteral is set if a literal's value may depend on TimeZone or DateStyle, and
 	// HasCurrentTimeLiteral if one depends on the transaction's start, as 'today' does.
 	HasSessionLiteral, HasCurrentTimeLiteral bool
+	// UnqualifiedCalls has the function names that were looked up in the search path.
+	UnqualifiedCalls []string
 	// HasStableOperations is set if a call, cast or comparison is not immutable, and so may depend on a setting.
 	HasStableOperations bool
 	// DependsOnTimeZone is set if the plan is valid only in the time zone of its compilation.

@@ -27,6 +27,8 @@ type planKey struct {
 	searchPath     string
 	roundsFloats   bool
 	isDayFirst     bool
+	// hasForeignSearchPath is that of plan.Environment.
+	hasForeignSearchPath bool
 	// location matters only to a plan with DependsOnTimeZone.
 	location           *time.Location
 	temporaryRoutines  *schema.TemporaryRoutines
@@ -68,7 +70,7 @@ func (x *Executor) getPlanKey(literalEnv *types.Env) planKey {
 	view, env := &x.Txn.Schema, cmp.Or(literalEnv, &x.Context.Env)
 	return planKey{
 		view.Catalog.Version, view.Resolver.Database, x.Settings.GetUser(), x.Settings.SearchPathText, x.roundsFloats(),
-		env.IsDayFirst, env.Location, x.Settings.TemporaryRoutines, view.Resolver.TemporaryNamespace,
+		env.IsDayFirst, x.Settings.HasForeignSearchPath(), env.Location, x.Settings.TemporaryRoutines, view.Resolver.TemporaryNamespace,
 	}
 }
 
@@ -98,7 +100,7 @@ func (x *Executor) NewEnvironment(source string) *plan.Environment {
 		IsDayFirst:       x.Context.IsDayFirst,
 		Location:         x.Context.Location,
 		Routines:         x.node.Routines, TemporaryRoutines: x.Settings.TemporaryRoutines,
-		RoundsFloats: x.roundsFloats(),
+		RoundsFloats: x.roundsFloats(), HasForeignSearchPath: x.Settings.HasForeignSearchPath(),
 	}
 }
 

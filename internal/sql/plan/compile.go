@@ -48,6 +48,9 @@ type Environment struct {
 	Database   string
 	User       schema.OID
 	SearchPath []string
+	// HasForeignSearchPath is set if a role other than User may have chosen SearchPath, as the caller of a SECURITY DEFINER
+	// routine does. Only a routine whose owner has the privileges of User can then hide a built-in function.
+	HasForeignSearchPath bool
 	// TemporaryNamespace is that of schema.Resolver.
 	TemporaryNamespace string
 	Regions            []string

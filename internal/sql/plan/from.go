@@ -352,7 +352,7 @@ func listRangeCalls(node *pg_query.RangeFunction) (calls []*pg_query.FuncCall) {
 			pgerror.Raise(pgerror.Unsupported("a column definition list in ROWS FROM"))
 		case keyword != nil:
 			calls = append(calls, &pg_query.FuncCall{
-				Funcname: []*pg_query.Node{pg_query.MakeStrNode(getValueFunctionName(keyword))},
+				Funcname: []*pg_query.Node{pg_query.MakeStrNode("pg_catalog"), pg_query.MakeStrNode(getValueFunctionName(keyword))},
 			})
 		case call == nil:
 			pgerror.Raise(pgerror.Unsupported("the expression %s in FROM", getNodeName(parts[0])))

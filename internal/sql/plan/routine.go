@@ -28,8 +28,11 @@ type RoutineLinker interface {
 	) (exec.TriggerFunction, builtin.Effects)
 	// MayUseTables is false only if no call of routine can read or write a table in environment.
 	MayUseTables(environment *Environment, routine *schema.Routine) bool
-	// MayCall is false only if the types in the body of caller select other overloads than callee. It ignores dynamic statements.
-	MayCall(environment *Environment, caller, callee *schema.Routine) bool
+	// ListArgumentTypes returns those of each call of callee in the body of caller, if the types there select the overloads.
+	// inputTypes, unless nil, replace the declared ones of caller. It ignores dynamic statements.
+	ListArgumentTypes(
+		environment *Environment, caller *schema.Routine, inputTypes []types.Type, callee *schema.Routine,
+	) (argumentTypes [][]types.Type, isKnown bool)
 	// ValidateRoutine reports the errors in the body of routine that show without a call. bind may be nil.
 	ValidateRoutine(environment *Environment, routine *schema.Routine, bind StatementBinder) error
 }
@@ -63,6 +66,9 @@ func (s *Scope) listRoutines(call *pg_query.FuncCall) []*schema.Routine {
 		}
 	} else if s.Environment.HasBoundCalls && len(call.Funcname) == 1 && isBuiltinName(names[1]) {
 		return nil
+	}
+	if len(call.Funcname) == 1 && !slices.Contains(s.statement.UnqualifiedCalls, names[1]) {
+		s.statement.UnqualifiedCalls = append(s.statement.UnqualifiedCalls, names[1])
 	}
 	routines, err := resolver.ListOverloads(names[len(names)-2], names[len(names)-1])
 	s.checkAt(call.Location, err)
@@ -168,6 +174,17 @@ func (s *Scope) bindNamedArguments(call *pg_query.FuncCall, isProcedure bool) (a
 	return arguments, names
 }
 
+// hidesBuiltin reports whether routine takes precedence over the built-in function of the same name and argument types.
+func (s *Scope) hidesBuiltin(routine *schema.Routine) bool {
+	e := s.Environment
+	if builtin.IsExtensionFunction(routine.Name) { // In PostgreSQL that may not exist.
+		return true
+	} else if e.HasForeignSearchPath && !e.Catalog.HasPrivilegesOf(routine.Owner, e.User) {
+		return false
+	}
+	return e.NewResolver().PrecedesSystemCatalog(routine.Namespace)
+}
+
 // selectRoutine returns the candidate that call denotes, or nil if it can only denote a built-in function.
 func (s *Scope) selectRoutine(
 	call *pg_query.FuncCall, routines []*schema.Routine, arguments []exec.Expr, names []string, noun string,
@@ -176,18 +193,22 @@ func (s *Scope) selectRoutine(
 	if noun == "function" { // Only CALL has arguments for the outputs.
 		candidates = filterSlice(candidates, func(c *routineCandidate) bool { return len(c.parameters) == len(c.routine.ListInputs()) })
 	}
-	defined := mapSlice(candidates, func(c *routineCandidate) *builtin.Function { return c.overload })
 	var builtins []*builtin.Function
 	if !call.FuncVariadic && strings.Join(names, "") == "" {
 		builtins = builtin.ListOverloads(name)
 	}
-	visible, hidden := builtins, defined
-	if builtin.IsExtensionFunction(name) { // In PostgreSQL that may not exist.
-		visible, hidden = defined, builtins
+	overloads := slices.Clone(builtins)
+	for _, c := range candidates {
+		isSame := func(f *builtin.Function) bool { return haveSameArguments(f, c.overload) }
+		if !slices.ContainsFunc(builtins, isSame) {
+			overloads = append(overloads, c.overload)
+		} else if s.hidesBuiltin(c.routine) {
+			overloads = append(slices.DeleteFunc(overloads, func(f *builtin.Function) bool {
+				return isSame(f) && slices.Contains(builtins, f)
+			}), c.overload)
+		}
 	}
-	best := builtin.SelectOverloads(slices.Concat(visible, filterSlice(hidden, func(f *builtin.Function) bool {
-		return !slices.ContainsFunc(visible, func(other *builtin.Function) bool { return haveSameArguments(f, other) })
-	})), mapSlice(arguments, exec.Expr.Type))
+	best := builtin.SelectOverloads(overloads, mapSlice(arguments, exec.Expr.Type))
 	candidates = filterSlice(candidates, func(c *routineCandidate) bool { return slices.Contains(best, c.overload) })
 
 	reject := func(code, format, hint string) {

@@ -45,11 +45,15 @@ type planValidity struct {
 	settings             *settings.Values
 	actingUser, database schema.OID
 	temporaryNamespace   string
+	hasForeignSearchPath bool
 }
 
 func (a *activation) getPlanValidity() planValidity {
 	x, view := a.executor, &a.executor.Txn.Schema
-	return planValidity{view.Catalog, x.Settings.Values, x.Settings.ActingUser, view.Resolver.Database, view.Resolver.TemporaryNamespace}
+	return planValidity{
+		view.Catalog, x.Settings.Values, x.Settings.ActingUser, view.Resolver.Database, view.Resolver.TemporaryNamespace,
+		x.Settings.HasForeignSearchPath(),
+	}
 }
 
 // bindVariables copies the variables that query names to the parameters of its site.
@@ -82,7 +86,9 @@ func (a *activation) updatePlan(s *site) {
 	if s.validity = a.getPlanValidity(); found != s.plan {
 		s.plan, s.rowType, s.scalar = found, newRowType(found.Columns), found.NewScalar()
 		// The search path selects the routines that a quoted body calls.
-		if s.mutableStepCount = 0; !found.IsImmutable() || len(found.Routines) > 0 && !s.statement.HasBoundCalls {
+		isOverloaded := a.executor.Txn.Schema.Resolver.MayHaveOverloaded
+		dependsOnPath := !s.statement.HasBoundCalls && (len(found.Routines) > 0 || slices.ContainsFunc(found.UnqualifiedCalls, isOverloaded))
+		if s.mutableStepCount = 0; !found.IsImmutable() || dependsOnPath {
 			s.mutableStepCount = 1
 		}
 		// A stable function must not see what another call of the same expression writes, so the two need a frame.

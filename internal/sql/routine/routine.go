@@ -10,6 +10,7 @@ package routine
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/jackc/pgerrcode"
@@ -217,6 +218,10 @@ func (a *activation) runWithSettings(run func(*activation)) {
 	if len(a.routine.Settings) > 0 {
 		pgerror.Raise(x.Settings.BeginRoutine(&a.settings, x.Txn.Schema.Catalog, a.routine.Settings))
 		defer x.Settings.EndRoutine(&a.settings)
+	}
+	if slices.ContainsFunc(a.routine.Settings, func(setting schema.Parameter) bool { return setting.Name == "search_path" }) {
+		defer func(previous settings.UserPath) { x.Settings.RoutinePath = previous }(x.Settings.RoutinePath)
+		x.Settings.RoutinePath = settings.UserPath{User: x.Settings.GetUser(), Text: x.Settings.SearchPathText}
 	}
 	x.Txn.Schema.RecordNames()
 	run(a)

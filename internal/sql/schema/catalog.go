@@ -27,6 +27,8 @@ type Catalog struct {
 	userTypes map[OID]*UserType
 	// overloads has the routines of each name. The slices are immutable.
 	overloads map[qualifiedName][]*Routine
+	// routinesByName is overloads for all namespaces.
+	routinesByName map[string][]*Routine
 	// publications is immutable, and ordered by OID.
 	publications []*Publication
 	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
@@ -51,7 +53,7 @@ func newCatalog() *Catalog {
 	return &Catalog{nextOID: FirstUserOID, descriptors: map[OID]Descriptor{}, rows: map[OID]string{},
 		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, userTypes: map[OID]*UserType{},
 		unrepairedTables: map[uint32]*Table{}, outdatedIndexes: map[uint32]*Index{},
-		overloads: map[qualifiedName][]*Routine{}}
+		overloads: map[qualifiedName][]*Routine{}, routinesByName: map[string][]*Routine{}}
 }
 
 // NewInitialCatalog returns version 0: the superuser root, without a password, and two empty databases.

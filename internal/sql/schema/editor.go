@@ -29,7 +29,7 @@ func (c *Catalog) Edit() *Editor {
 		descriptors: maps.Clone(c.descriptors), publications: c.publications,
 		names: maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
 		userTypes: maps.Clone(c.userTypes), unrepairedTables: maps.Clone(c.unrepairedTables),
-		outdatedIndexes: maps.Clone(c.outdatedIndexes), overloads: maps.Clone(c.overloads)}
+		outdatedIndexes: maps.Clone(c.outdatedIndexes), overloads: maps.Clone(c.overloads), routinesByName: maps.Clone(c.routinesByName)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}
 }
 

@@ -54,6 +54,9 @@ type Database struct {
 	// DefaultGrants are the rules of ALTER DEFAULT PRIVILEGES.
 	DefaultGrants []DefaultGrant `json:",omitempty"`
 	Extensions    []Extension    `json:",omitempty"`
+	// FormerOverloads are the names of built-in functions that a dropped or renamed routine had. An index entry may still
+	// have the result of such a routine.
+	FormerOverloads []string `json:",omitzero" version:"6"`
 }
 
 // Extension records a CREATE EXTENSION of one of builtin.Extensions.

@@ -119,13 +119,18 @@ func (r *Routine) ListStoredTexts() (texts []*string) {
 func (c *Catalog) addOverload(routine *Routine) {
 	name := qualifiedName{routine.Namespace, routine.Name}
 	c.overloads[name] = append(slices.Clip(c.overloads[name]), routine)
+	c.routinesByName[routine.Name] = append(slices.Clip(c.routinesByName[routine.Name]), routine)
 }
 
 func (c *Catalog) removeOverload(routine *Routine) {
-	name := qualifiedName{routine.Namespace, routine.Name}
-	c.overloads[name] = slices.DeleteFunc(slices.Clone(c.overloads[name]), func(r *Routine) bool { return r == routine })
-	if len(c.overloads[name]) == 0 {
-		delete(c.overloads, name)
+	removeRoutine(c.overloads, qualifiedName{routine.Namespace, routine.Name}, routine)
+	removeRoutine(c.routinesByName, routine.Name, routine)
+}
+
+func removeRoutine[K comparable](routines map[K][]*Routine, key K, routine *Routine) {
+	routines[key] = slices.DeleteFunc(slices.Clone(routines[key]), func(r *Routine) bool { return r == routine })
+	if len(routines[key]) == 0 {
+		delete(routines, key)
 	}
 }
 
@@ -261,6 +266,21 @@ func ListCalledRoutines(texts ...string) (oids []OID) {
 		})
 	}
 	return oids
+}
+
+// MayHaveOverloaded reports whether some search path has or had a routine beside the built-in function name.
+func (r *Resolver) MayHaveOverloaded(name string) bool {
+	isInDatabase := func(routine *Routine) bool { return r.Catalog.GetNamespace(routine.Namespace).Database == r.Database }
+	database := r.Catalog.GetDatabase(r.Database)
+	return slices.ContainsFunc(r.Catalog.routinesByName[name], isInDatabase) ||
+		database != nil && slices.Contains(database.FormerOverloads, name)
+}
+
+// PrecedesSystemCatalog reports whether SearchPath has namespace before pg_catalog, which by default comes first.
+func (r *Resolver) PrecedesSystemCatalog(namespace OID) bool {
+	earlier := *r
+	earlier.SearchPath = r.SearchPath[:max(0, slices.Index(r.SearchPath, "pg_catalog"))]
+	return slices.Contains(earlier.ListSearchedNamespaces(), r.Catalog.GetNamespace(namespace))
 }
 
 // ListOverloads returns the routines name in the order of the search path, or those of a namespaceName that is not empty.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/types"
 )
 
@@ -174,27 +175,38 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 
 func (s *dependencySearch) isRuledOut(caller, callee *Routine) bool {
 	isOverloaded := len(s.overloads[qualifiedName{callee.Namespace, callee.Name}]) > 1
-	return s.mayCall != nil && isOverloaded && !s.mayCall(caller, callee) && !s.hasNameOutsidePath(caller, callee)
+	return s.mayCall != nil && isOverloaded && !s.mayCall(caller, callee) && !s.HasNameOutsidePath(caller, callee)
 }
 
-// hasNameOutsidePath reports whether an unqualified name in the body of caller can denote another object, and so give an argument
+// HasNameOutsidePath reports whether an unqualified name in the body of caller can denote another object, and so give an argument
 // another type, than it does with only the namespaces of caller and callee in the search path.
-func (s *dependencySearch) hasNameOutsidePath(caller, callee *Routine) bool {
-	tokens, namespaces := parse.ListTokens(caller.Body), s.ListNamespaces(s.database)
+func (c *Catalog) HasNameOutsidePath(caller, callee *Routine) bool {
+	tokens, namespaces := parse.ListTokens(caller.Body), c.ListNamespaces(c.GetNamespace(caller.Namespace).Database)
 	for i, token := range tokens {
 		if token.Name == "" || i > 0 && tokens[i-1].Is(".") {
 			continue
 		}
-		matchCount := 0
+		var routines []*Routine
+		matchCount, isOutside, isType := 0, false, false
 		for _, namespace := range namespaces {
-			if s.FindTypeDescriptor(namespace.OID, token.Name) == nil && len(s.overloads[qualifiedName{namespace.OID, token.Name}]) == 0 {
-				continue
-			} else if matchCount++; matchCount > 1 || namespace.OID != caller.Namespace && namespace.OID != callee.Namespace {
-				return true
+			hasType, overloads := c.FindTypeDescriptor(namespace.OID, token.Name) != nil, c.overloads[qualifiedName{namespace.OID, token.Name}]
+			if hasType || len(overloads) > 0 {
+				matchCount, isType, routines = matchCount+1, isType || hasType, append(routines, overloads...)
+				isOutside = isOutside || namespace.OID != caller.Namespace && namespace.OID != callee.Namespace
 			}
+		}
+		if (matchCount > 1 || isOutside) && (isType || token.Name == callee.Name || !c.haveSameResult(routines)) {
+			return true
 		}
 	}
 	return false
+}
+
+// haveSameResult reports whether a call has the same result type whichever of routines, which share a name, it denotes.
+func (c *Catalog) haveSameResult(routines []*Routine) bool {
+	t, _ := c.GetType(routines[0].Result)
+	differs := func(r *Routine) bool { return r.Result != routines[0].Result || len(r.ListOutputs()) > 0 }
+	return t.IsStorable() && !slices.ContainsFunc(routines, differs) && !pgnames.HasName(pgnames.Function, routines[0].Name)
 }
 
 // countArguments takes the tokens that follow the opening parenthesis of a call.

@@ -38,6 +38,8 @@ type State struct {
 	Committed, Startup *Values
 	// ActingUser, unless zero, replaces the user of Values: in a referential action, a backfill or a SECURITY DEFINER routine.
 	ActingUser schema.OID
+	// RoutinePath is that of the innermost running routine that has SET search_path.
+	RoutinePath UserPath
 
 	onChange func(*Values)
 	// customNames are the settings that the application has defined. As in PostgreSQL, they outlast their values.
@@ -45,6 +47,17 @@ type State struct {
 	// encoded caches the encoding of encodedValues.
 	encoded       []byte
 	encodedValues *Values
+}
+
+// UserPath is a value of search_path, and the role whose code has chosen it.
+type UserPath struct {
+	User schema.OID
+	Text string
+}
+
+// HasForeignSearchPath reports whether a role other than current_user may have chosen the search path.
+func (s *State) HasForeignSearchPath() bool {
+	return s.ActingUser != 0 && s.ActingUser != s.Values.GetUser() && s.RoutinePath != UserPath{s.ActingUser, s.SearchPathText}
 }
 
 // NewState returns the default settings. It calls onChange with those, and after each change.

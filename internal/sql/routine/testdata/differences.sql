@@ -88,3 +88,19 @@ ALTER TABLE categories ADD COLUMN copy int GENERATED ALWAYS AS (try_setting(id))
 --> ERROR 0A000: a function that needs the client's session in an online schema change is not supported
 SELECT * FROM categories
 --> 5 | NULL
+
+-- The caller of a SECURITY DEFINER routine cannot replace a built-in function of its body, as it can in PostgreSQL.
+CREATE ROLE intruder; CREATE SCHEMA intruder AUTHORIZATION intruder;
+  CREATE FUNCTION get_absolute() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN abs(-1); END';
+  CREATE FUNCTION get_as_definer() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN public.get_absolute(); END';
+  CREATE FUNCTION get_with_path() RETURNS int SECURITY DEFINER SET search_path = intruder, pg_catalog RETURN public.get_absolute()
+--> CREATE ROLE
+SET ROLE intruder; SET search_path = intruder, pg_catalog, public
+--> SET
+CREATE FUNCTION abs(int) RETURNS int RETURN 10;
+  CREATE FUNCTION call_definer() RETURNS int SECURITY DEFINER SET search_path = intruder, pg_catalog RETURN public.get_as_definer()
+--> CREATE FUNCTION
+SELECT get_absolute(), get_as_definer(), call_definer(), get_with_path(), get_as_definer() AS again
+--> 10 | 1 | 1 | 10 | 1
+RESET ROLE; RESET search_path
+--> RESET

@@ -227,3 +227,13 @@ CREATE INDEX ON app.events (id);
 --> CREATE INDEX
 ALTER TABLE app.events DETACH PARTITION app.events_1;
 --> ALTER TABLE
+RESET ROLE;
+--> RESET
+SET ROLE reader;
+--> SET
+EXPLAIN SELECT public.get_secret();
+--> ERROR 42501: permission denied for function get_secret
+EXPLAIN ANALYZE SELECT public.add_secret(n) FROM generate_series(1, 0) n;
+--> ERROR 42501: permission denied for function add_secret
+RESET ROLE;
+--> RESET
