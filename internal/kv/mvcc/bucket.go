@@ -66,7 +66,7 @@ func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
 
 // getOrCreateBucket returns bucket n, which covers ((n-1)*bucketWidth, n*bucketWidth], for timestamp.
 func (t *Table) getOrCreateBucket(timestamp hlc.Timestamp) (int64, *bucket) {
-	index := int64((timestamp + bucketWidth - 1) / bucketWidth)
+	index := getBucketIndex(timestamp)
 	found := t.buckets[index]
 	if found == nil {
 		found = t.newBucket()
@@ -98,6 +98,10 @@ func (t *Table) addToBucket(row *history, write *protocol.Write, timestamp hlc.T
 	size := len(write.Key) + len(write.Value) + versionOverheadBytes
 	target.byteCount += size
 	t.byteCount += size
+}
+
+func getBucketIndex(timestamp hlc.Timestamp) int64 {
+	return int64((timestamp + bucketWidth - 1) / bucketWidth)
 }
 
 func getBucketEnd(index int64) hlc.Timestamp { return hlc.Timestamp(index) * bucketWidth }

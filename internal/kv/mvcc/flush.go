@@ -38,23 +38,19 @@ func (t *Table) IsClearing(span kvkey.Span) bool {
 // list of timestamps that must stay readable.
 func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	t.pins.retain(pins)
-	for t.flushed <= through {
-		_, isPinned := slices.BinarySearch(pins, t.flushed)
-		if isPinned && t.pins.newest.Load() != int64(t.flushed) {
-			overlays := t.publishedOverlays.Load().remove(func(o *overlay) bool { return o.timestamp > t.flushed })
-			t.pins.add(t.flushed, t.store.NewSnapshot(), overlays)
-			// A read that fetched before the pin existed must fetch again before the next step
-			// raises a threshold above it.
-			t.epoch.Add(1)
+	for versions := (timeline{through: through}); t.flushed <= through; {
+		step := through
+		if pending := selectTimestamps(pins, t.flushed, through); len(pending) > 0 {
+			unchangedEnd := t.findUnchangedEnd(&versions)
+			t.addPins(pending, unchangedEnd)
+			if later := selectTimestamps(pending, unchangedEnd+1, through); len(later) > 0 {
+				step = later[0]
+			}
 		}
 		if t.flushed == through {
 			break
 		}
-		step := through
-		if index, _ := slices.BinarySearch(pins, t.flushed+1); index < len(pins) {
-			step = min(step, pins[index])
-		}
-		if err := t.flushStep(step); err != nil {
+		if err := t.flushStep(step, &versions); err != nil {
 			return err
 		}
 	}
@@ -63,16 +59,20 @@ func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 
 // flushStep writes one atomic batch, which ends at through, at the first overlay before it, or at the last ingested run.
 // The timestamp of a clear is a step of its own.
-func (t *Table) flushStep(through hlc.Timestamp) error {
-	earlierOverlays := t.listFlushedOverlays()
-	buckets, clears, overlays, ingested := t.takeFlushWork(through)
-	if len(buckets)+len(clears)+len(overlays)+len(ingested) == 0 {
-		return nil
-	}
+func (t *Table) flushStep(through hlc.Timestamp, versions *timeline) error {
+	earlierOverlays, after := t.listFlushedOverlays(), t.flushed
+	buckets, lastBucket, clears, overlays, ingested := t.takeFlushWork(through)
 	through = t.flushed
 	rows := t.flushedRows
 	for _, entries := range buckets {
 		rows = append(rows, entries...)
+	}
+	if len(lastBucket) > 0 {
+		t.loadTimeline(versions, getBucketIndex(through), lastBucket)
+		rows = versions.appendRows(rows, after, through)
+	}
+	if len(buckets)+len(rows)+len(clears)+len(overlays)+len(ingested) == 0 {
+		return nil
 	}
 	slices.SortFunc(rows, compareBucketEntries)
 	rows = slices.Compact(rows)
@@ -223,9 +223,12 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 	}
 }
 
-// takeFlushWork advances the flush timestamp, and returns what may have changed below it. A bucket is only
-// appended to, and only the flush frees its histories, so their entries and keys can be read without the mutex.
-func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kvkey.Span, overlays, ingested []*overlay) {
+// takeFlushWork advances the flush timestamp, and returns what may have changed below it. buckets end at or below it, and
+// lastBucket surrounds it. A bucket is only appended to, and only the flush frees its histories, so their entries and
+// keys can be read without the mutex.
+func (t *Table) takeFlushWork(through hlc.Timestamp) (
+	buckets [][]bucketEntry, lastBucket []bucketEntry, clears []kvkey.Span, overlays, ingested []*overlay,
+) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, o := range t.overlays {
@@ -249,11 +252,13 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, c
 	t.flushed = through
 	t.slab.Shrink()
 	for index, candidate := range t.buckets {
-		if getBucketEnd(index-1) < through {
+		if getBucketEnd(index) <= through {
 			buckets = append(buckets, candidate.histories)
+		} else if index == getBucketIndex(through) {
+			lastBucket = candidate.histories
 		}
 	}
-	return buckets, clears, overlays, ingested
+	return buckets, lastBucket, clears, overlays, ingested
 }
 
 // findLastVersion returns the timestamp of the newest version at or below through, or zero.

@@ -7,7 +7,7 @@
 //	a read at 105 returns the stored row - 1; a read at 110 waits for the intent
 //
 // Flushing moves versions to storage with blind writes, which is all the garbage collection there
-// is. A reader older than the flush timestamp needs a pin: a storage snapshot at exactly its timestamp.
+// is. A reader older than the flush timestamp needs a pin: a storage snapshot with exactly its rows.
 // journal/design/single-version-storage.md has the alternatives.
 package mvcc
 
