@@ -334,6 +334,9 @@ type ReadOptions struct {
 	Lock      LockPolicy
 	// LocksFirstRows marks the LockWait of a query with a LIMIT, whose restart will probably lock other rows.
 	LocksFirstRows bool
+	// LockLimit, unless zero, makes a Get with LockSkipLocked end after it has locked that many rows, in the order of the
+	// keys. It returns no later row. It may skip the rows that do not match Predicate, which need no other promise.
+	LockLimit int
 	// AllowsHolds overrides that a lock implies AllColumns: a LockWait on a row with escrow holds that change
 	// none of Columns may neither wait for holds nor stop them.
 	AllowsHolds bool

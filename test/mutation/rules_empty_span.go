@@ -10,7 +10,7 @@ var emptySpanMutations = []mutation{
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", " || len(row.intents.writes) > 0", ""},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", " || row.globalIntentCount > 0", ""},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "since = max(since, o.timestamp)", "_ = o"},
-	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "added.since = max(added.since, known.since)", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "max(last.since, next.since)", "last.since"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if f.emptySince > timestamp {", "if false {"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/read.go", "probe.LastChange = max(probe.LastChange, fetched.emptySince)", ""},
 	{"kv/regional", "TestStaleScanSkipsNoRowThatWasDeletedAfterItsTimestamp", "kv/replica/read.go",

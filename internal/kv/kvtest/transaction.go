@@ -221,8 +221,11 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 	if err := t.meetSnapshotRequirement(ctx); err != nil {
 		return err
 	}
+	rowCount := 0
 	for i, key := range keys {
-		rows[i] = nil
+		if rows[i] = nil; options.LockLimit > 0 && rowCount == options.LockLimit {
+			continue
+		}
 		if options.Lock != kv.NoLock {
 			if isLocked, err := t.lockKey(ctx, key, options.Lock); err != nil {
 				return err
@@ -233,7 +236,9 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 				return err
 			}
 		}
-		rows[i], _ = t.getView(options.SeeStatementWrites).Get(string(key))
+		if rows[i], _ = t.getView(options.SeeStatementWrites).Get(string(key)); rows[i] != nil {
+			rowCount++
+		}
 		t.recordRead(kvkey.Span{Start: key}, options)
 	}
 	return context.Cause(ctx)

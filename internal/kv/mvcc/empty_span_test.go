@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
@@ -102,7 +103,7 @@ func (q *queueModel) applyRandomChange(t *testing.T) {
 func (q *queueModel) checkRandomPage(t *testing.T) {
 	first := q.random.IntN(queueKeyCount) / 25 * 25
 	span := kvkey.Span{Start: newKey(first), End: newKey(first + 1 + q.random.IntN(queueKeyCount-first))}
-	cursors := []protocol.Cursor{{Span: span, Limit: 1 + q.random.IntN(40), Reverse: q.random.IntN(8) == 0}}
+	cursors := []protocol.Cursor{{Span: span, Limit: 1 + q.random.IntN(40), Reverse: q.random.IntN(3) == 0}}
 	fetched := Fetched{skipLimit: hlc.MaxTimestamp}
 	testutil.RequireNoError(t, q.table.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp))
 	if q.random.IntN(3) == 0 {
@@ -192,5 +193,81 @@ func TestDequeueReadsFewPagesHoweverManyRowsAreDeleted(t *testing.T) {
 	}
 	if pageCount > maxPagesPerDequeue*rowCount {
 		t.Errorf("%d dequeues read %d pages, expected at most %d each", rowCount, pageCount, maxPagesPerDequeue)
+	}
+}
+
+// scanCost sums the work of scans.
+type scanCost struct{ pageCount, historyCount int }
+
+// findFirstKey scans the test's index at timestamp with a limit of one row. It skips the keys in locked.
+func (c *scanCost) findFirstKey(t *testing.T, table *Table, reverse bool, timestamp hlc.Timestamp, locked map[string]bool) []byte {
+	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(newBenchmarkKey(1, 0)[:kvkey.IndexPrefixLength]), Reverse: reverse, Limit: 1}}
+	for {
+		fetched := Fetched{skipLimit: hlc.MaxTimestamp, IsRowSkipped: func(key []byte) bool { return locked[string(key)] }}
+		testutil.RequireNoError(t, table.Fetch(&fetched, nil, cursors, timestamp))
+		page := table.Scan(&cursors[0], &fetched, 0, &Probe{Columns: kvrow.AllColumns, Timestamp: timestamp})
+		covered, rest := cursors[0].Split(page.Boundary)
+		for _, segment := range fetched.pages {
+			if _, visited, _ := covered.Cut(segment.cursor.Span); !visited.IsEmpty() {
+				for range table.listHistories(visited, false) {
+					c.historyCount++
+				}
+			}
+		}
+		if c.pageCount++; len(page.Pairs) > 0 {
+			return page.Pairs[0].Key
+		}
+		cursors[0].Span = rest
+	}
+}
+
+func TestDequeueVisitsFewDeletedRows(t *testing.T) {
+	const rowCount, interval, maxPagesPerDequeue = 3000, time.Millisecond, 2
+	for name, test := range map[string]struct {
+		reverse, pushesRows bool
+		// Each lockInterval-th row stays locked instead of being deleted.
+		lockInterval, maxRowsPerDequeue int
+		// snapshotAge, unless zero, is that of a second scan, whose cost replaces the dequeue's.
+		snapshotAge time.Duration
+	}{
+		"reverse":       {reverse: true, maxRowsPerDequeue: 50},
+		"stack":         {reverse: true, pushesRows: true, maxRowsPerDequeue: 100},
+		"locked rows":   {lockInterval: 100, maxRowsPerDequeue: 100},
+		"aged snapshot": {snapshotAge: 50 * time.Millisecond, maxRowsPerDequeue: 200},
+	} {
+		table, now := openTable(t), 2*bucketWidth
+		for number := range rowCount {
+			installNumberedRow(table, number, bucketWidth)
+		}
+		flushAndRewrite(t, table, now)
+		var cost scanCost
+		locked := map[string]bool{}
+		for count := range rowCount {
+			number := count
+			if now = now.Add(interval); test.pushesRows {
+				number += rowCount
+				installNumberedRow(table, number, now-1)
+			} else if test.reverse {
+				number = rowCount - 1 - count
+			}
+			dequeueCost := &cost
+			if test.snapshotAge != 0 {
+				dequeueCost = new(scanCost)
+				cost.findFirstKey(t, table, test.reverse, max(2*bucketWidth, now.Add(-test.snapshotAge)), nil)
+			}
+			key := dequeueCost.findFirstKey(t, table, test.reverse, now, locked)
+			if expected := newBenchmarkKey(1, uint64(number)); !bytes.Equal(key, expected) {
+				t.Fatalf("%s: the first row has the key %x, expected %x", name, key, expected)
+			}
+			if test.lockInterval != 0 && count%test.lockInterval == 0 {
+				locked[string(key)] = true
+			} else {
+				table.Install([]protocol.Write{{Key: key, Changed: kvrow.AllColumns}}, now, now)
+			}
+		}
+		if cost.pageCount > maxPagesPerDequeue*rowCount || cost.historyCount > test.maxRowsPerDequeue*rowCount {
+			t.Errorf("%s: a scan read %d pages and %d deleted rows on average, expected at most %d and %d",
+				name, cost.pageCount/rowCount, cost.historyCount/rowCount, maxPagesPerDequeue, test.maxRowsPerDequeue)
+		}
 	}
 }

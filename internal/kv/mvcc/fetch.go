@@ -37,11 +37,14 @@ type storedPair struct {
 	storedRow
 }
 
+// storedPage is one segment of a page. A page has several if it skips an emptySpan after its start.
 type storedPage struct {
 	pairs    []storedPair
 	boundary []byte
-	// cursor is that of the request, without an emptySpan at its start.
+	// cursor has the span of the segment, and the limit of its stored rows.
 	cursor protocol.Cursor
+	// precedesSpan is set if a skipped span and a further segment follow.
+	precedesSpan bool
 }
 
 // Fetched is the stored half of a read. It is loaded without the mutex, so that a disk read delays
@@ -51,6 +54,8 @@ type Fetched struct {
 	Memory protocol.ReadMemory
 	// MaxRowBytes, unless zero, bounds the sum of the fetched rows, apart from the last page. It exceeds any single row.
 	MaxRowBytes int
+	// IsRowSkipped, unless nil, selects the rows that Scan treats as absent.
+	IsRowSkipped func(key []byte) bool
 
 	// skipLimit is the argument of the last SetSkipLimit. It outlasts Reset, so it bounds emptySince after every Fetch.
 	skipLimit hlc.Timestamp
@@ -65,6 +70,8 @@ type Fetched struct {
 	chunkBytes int
 	rows       []storedRow
 	pages      []storedPage
+	// firstSegments has the index in pages for each cursor.
+	firstSegments []int
 	// pairs holds those of all pages.
 	pairs   []storedPair
 	chunks  map[chunkID]kvrow.Row
@@ -88,7 +95,7 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 func (f *Fetched) Reset() {
 	f.epoch, f.isPinned, f.chunks, f.rowBytes, f.chunkBytes, f.emptySince = 0, false, nil, 0, 0, 0
 	f.rows = recycleSlice(f.rows, maxReusedRows)
-	f.pages = recycleSlice(f.pages, maxReusedRows)
+	f.pages, f.firstSegments = recycleSlice(f.pages, maxReusedRows), recycleSlice(f.firstSegments, maxReusedRows)
 	f.pairs = recycleSlice(f.pairs, maxReusedRows)
 }
 
@@ -149,14 +156,18 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 	}
 	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
 	fetched.emptySpanEpoch = t.emptySpans.epoch.Load()
+	var emptySpans emptySpanList
+	if pinned == nil {
+		emptySpans = t.emptySpans.listSpans()
+	}
 	for _, cursor := range cursors {
 		if fetched.isTooLarge() {
 			return ErrTooLarge // Each page has at least one row, however wide that is.
 		}
-		if pinned == nil {
-			cursor = fetched.skipEmptySpan(&t.emptySpans, cursor, timestamp)
+		if fetched.IsRowSkipped != nil {
+			cursor.Limit += int(t.expectedSkipCount.Load())
 		}
-		if err := fetched.fetchPage(reader, &cursor, overlays); err != nil {
+		if err := fetched.fetchSegments(reader, cursor, overlays, emptySpans, timestamp); err != nil {
 			return err
 		}
 	}
@@ -246,13 +257,18 @@ func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kvkey.Sp
 	return emptySpans, nil
 }
 
-func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor, overlays *overlaySet) error {
+func (f *Fetched) startPage(cursor *protocol.Cursor) {
 	if f.visit == nil {
 		f.visit = f.addPair
 	}
-	start := len(f.pairs)
 	f.builder = pageBuilder{remainingRows: max(cursor.Limit, 1), remainingBytes: max(f.pageBytes, 1)}
-	page := storedPage{cursor: *cursor}
+	f.firstSegments = append(f.firstSegments, len(f.pages))
+}
+
+// fetchSegment adds the stored rows of cursor.Span to the page that is being fetched, as far as that has room.
+func (f *Fetched) fetchSegment(reader storage.Reader, cursor *protocol.Cursor, overlays *overlaySet) error {
+	cursor.Limit = f.builder.remainingRows
+	start, page := len(f.pairs), storedPage{cursor: *cursor}
 	if cursor.Span.IsEmpty() {
 		f.pages = append(f.pages, page)
 		return nil

@@ -234,7 +234,7 @@ func TestPageOfAnOverlayScansOnlyNearbyStoredRows(t *testing.T) {
 	for _, reverse := range []bool{false, true} {
 		var reader spanRecorder
 		cursor := protocol.Cursor{Span: kvkey.PrefixSpan(writes[0].Key[:kvkey.IndexPrefixLength]), Reverse: reverse, Limit: 100}
-		err := new(Fetched).fetchPage(&reader, &cursor, table.publishedOverlays.Load())
+		err := new(Fetched).fetchSegments(&reader, cursor, table.publishedOverlays.Load(), nil, 0)
 		if err != nil || reader.span.Contains(writes[len(writes)/2].Key) {
 			t.Errorf("reverse %t: got the span %x and error %v, expected less than half of the rows", reverse, reader.span, err)
 		}

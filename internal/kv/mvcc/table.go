@@ -64,6 +64,8 @@ type Table struct {
 
 	pins       pinSet
 	emptySpans emptySpanSet
+	// expectedSkipCount is the number of stored rows that a page fetches beyond its limit for Fetched.IsRowSkipped.
+	expectedSkipCount atomic.Int64
 }
 
 // NewTable returns an empty table over store. Call Reset before any other method.

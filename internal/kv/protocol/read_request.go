@@ -89,6 +89,11 @@ type ReadRequest struct {
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
 	LockRows kv.LockPolicy
+	// LockLimit, unless zero, makes kv.LockSkipLocked lock only the first LockLimit of Keys that have an unlocked row
+	// which matches Predicate. The response has no other rows.
+	LockLimit int `version:"6"`
+	// ProbesLocks makes kv.LockSkipLocked take no lock. The response has an empty row for each such key.
+	ProbesLocks bool `version:"6"`
 	// UsedColumns, unless empty, let LockRows on one key lock only those columns, beside escrow holds.
 	UsedColumns kvrow.ColumnSet
 	// Guards and Constraints may accompany LockRows on one key. If one is certainly false, the response may be
@@ -126,6 +131,9 @@ type ReadRequest struct {
 func (r *ReadRequest) TakesLocks() bool {
 	return r.LockRows != kv.NoLock || r.LockShared || r.VerifiesLocks
 }
+
+// SelectsKeys reports whether the leader chooses which of Keys to lock.
+func (r *ReadRequest) SelectsKeys() bool { return r.LockLimit > 0 || r.ProbesLocks }
 
 // SuitsFollower reports whether the request is a fresh read that the holder of a follower lease may serve (S26).
 // The later pages of a scan would often meet a pending write there, after their work is done.
@@ -174,11 +182,18 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	r.LockOptions.Code(c)
 	codec.Bool(c, &r.ExpectsWait)
 	codec.Bool(c, &r.VerifiesLocks)
-	if c.HasTrailer(r.Deviation != DeviationRequest{}) {
+	selectsKeys := r.SelectsKeys()
+	if c.HasTrailer(r.Deviation != DeviationRequest{} || selectsKeys) {
 		codeColumns(c, &r.Deviation.Columns)
 		codec.Int(c, &r.Deviation.Since)
 	} else if c.Decoding() {
 		r.Deviation = DeviationRequest{}
+	}
+	if c.HasTrailer(selectsKeys) {
+		codec.Int(c, &r.LockLimit)
+		codec.Bool(c, &r.ProbesLocks)
+	} else if c.Decoding() {
+		r.LockLimit, r.ProbesLocks = 0, false
 	}
 }
 

@@ -207,6 +207,10 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kvrow.ColumnSet, preceden
 	if conflict := locks.FindPrecedingLock(owner); conflict != nil && request.LockRows == kv.LockWait {
 		return conflict
 	}
+	if request.SelectsKeys() {
+		r.lockFirstKeys(owner)
+		return nil
+	}
 	used := request.UsedColumns
 	if used != 0 && len(request.Keys) == 1 && locks.CanLockBesideHolds(owner, request.Keys[0], used) {
 		r.response.LockedColumns = used

@@ -42,6 +42,8 @@ type StoredRowSlots struct{ Key, Row int }
 type Recheck struct {
 	// Condition, unless nil, must hold for the locked version.
 	Condition Expr
+	// Filter, unless nil, follows from Condition.
+	Filter *RowFilter
 	// FixedSlots are the arguments of expressions that are not evaluated again. A row in which they
 	// have changed is skipped.
 	FixedSlots SlotSet
@@ -100,7 +102,9 @@ type lockIterator struct {
 	s                        *State
 	batch                    inputBatch
 	position, remainingCount int
-	keyBytes                 []byte
+	// The rows of the batch below lockedEnd are locked or skipped. skippedCount counts the skipped rows of all batches.
+	lockedEnd, skippedCount int
+	keyBytes                []byte
 	// keys and rows are parallel. keyIndexes has the index in them of each row of the batch, or -1.
 	keys       [][]byte
 	rows       []kvrow.Row
@@ -110,7 +114,7 @@ type lockIterator struct {
 }
 
 func (it *lockIterator) Open() (err error) {
-	it.position = 0
+	it.position, it.lockedEnd, it.skippedCount = 0, 0, 0
 	it.seen.reset(it.s)
 	if it.remainingCount, err = evalRowGoal(it.s, it.RowLimit, math.MaxInt); err != nil {
 		return err
@@ -121,7 +125,12 @@ func (it *lockIterator) Open() (err error) {
 func (it *lockIterator) Next() (bool, error) {
 	for {
 		if it.position == it.batch.rowCount {
-			if err := it.lockBatch(); err != nil || it.batch.rowCount == 0 {
+			if err := it.fillBatch(); err != nil || it.batch.rowCount == 0 {
+				return false, err
+			}
+		}
+		if it.position == it.lockedEnd {
+			if err := it.lockRows(); err != nil {
 				return false, err
 			}
 		}
@@ -130,6 +139,7 @@ func (it *lockIterator) Next() (bool, error) {
 			it.remainingCount--
 			return yieldRow(err)
 		}
+		it.skippedCount++
 	}
 }
 
@@ -169,11 +179,20 @@ func widenQueueBatch(s *State, rowCount int) int {
 	return rowCount
 }
 
-func (it *lockIterator) lockBatch() error {
-	it.position, it.batch.size = 0, max(1, min(it.remainingCount, maxBatchRows))
-	locksFirstRows := it.Policy == kv.LockWait && it.RowLimit != nil
-	if locksFirstRows && !it.HasSideEffects {
+// candidatesPerSkippedRow makes the requests of a SKIP LOCKED query logarithmic in the number of rows that it skips.
+const candidatesPerSkippedRow = 16
+
+func (it *lockIterator) locksFirstRows() bool { return it.Policy == kv.LockWait && it.RowLimit != nil }
+
+// fillBatch reads the next input rows and builds their keys.
+func (it *lockIterator) fillBatch() error {
+	it.position, it.lockedEnd, it.batch.size = 0, 0, max(1, min(it.remainingCount, maxBatchRows))
+	switch {
+	case it.HasSideEffects:
+	case it.locksFirstRows():
 		it.batch.size = widenQueueBatch(it.s, it.batch.size)
+	case it.Recheck != nil:
+		it.batch.size = min(it.batch.size+candidatesPerSkippedRow*it.skippedCount, maxBatchRows)
 	}
 	if err := it.batch.fill(it.s); err != nil || it.batch.rowCount == 0 {
 		return err
@@ -196,29 +215,49 @@ func (it *lockIterator) lockBatch() error {
 		it.keyBytes = it.Layout.Primary().AppendKey(it.keyBytes, home, row)
 		it.keys = append(it.keys, slices.Clip(it.keyBytes[start:]))
 	}
-	options := kv.ReadOptions{Lock: it.Policy, LocksFirstRows: locksFirstRows}
-	if it.rows = resizeSlice(it.rows, len(it.keys)); len(it.keys) == 0 {
+	it.rows = resizeSlice(it.rows, len(it.keys))
+	return nil
+}
+
+// lockRows locks the rows of the batch from lockedEnd on, and advances that. With a Recheck it ends after the rows
+// that the consumer still needs, and each row of the batch has a key.
+func (it *lockIterator) lockRows() error {
+	options := kv.ReadOptions{Lock: it.Policy, LocksFirstRows: it.locksFirstRows()}
+	keys, rows := it.keys[it.lockedEnd:], it.rows[it.lockedEnd:]
+	if limit := max(1, it.remainingCount); it.Recheck != nil && limit < len(keys) {
+		if options.LockLimit = limit; it.Recheck.Filter != nil {
+			options.Predicate = it.Recheck.Filter.encodePredicate(it.s, it.Layout.Primary())
+		}
+	}
+	if it.lockedEnd = it.batch.rowCount; len(keys) == 0 {
 		return nil
-	} else if err := it.s.Txn.Get(it.s.Ctx, it.keys, options, it.rows); err != nil {
+	} else if err := it.s.Txn.Get(it.s.Ctx, keys, options, rows); err != nil {
 		return err
 	}
+	for i, lockedCount := 0, 0; i < len(rows) && lockedCount < options.LockLimit; i++ {
+		if rows[i] == nil {
+			continue
+		} else if lockedCount++; lockedCount == options.LockLimit {
+			it.lockedEnd -= len(rows) - (i + 1)
+		}
+	}
 	if it.Recheck != nil && it.s.ReadView != nil {
-		return it.skipChangedRows()
+		return it.skipChangedRows(keys, rows)
 	}
 	return nil
 }
 
-// skipChangedRows drops the rows of the batch whose locked version differs in usedColumns from that of the active
+// skipChangedRows drops the rows whose locked version differs in usedColumns from that of the active
 // ReadView. Their writers have locked them since the view's snapshot, so SKIP LOCKED may omit them.
-func (it *lockIterator) skipChangedRows() error {
-	viewRows := make([]kvrow.Row, len(it.keys))
+func (it *lockIterator) skipChangedRows(keys [][]byte, rows []kvrow.Row) error {
+	viewRows := make([]kvrow.Row, len(keys))
 	options := kv.ReadOptions{Columns: it.Recheck.usedColumns, IsUntracked: true}
-	if err := it.s.Txn.Get(it.s.Ctx, it.keys, options, viewRows); err != nil {
+	if err := it.s.Txn.Get(it.s.Ctx, keys, options, viewRows); err != nil {
 		return err
 	}
 	for i, viewRow := range viewRows {
-		if !kvrow.EqualColumns(viewRow, it.rows[i], options.Columns) {
-			it.rows[i] = nil
+		if !kvrow.EqualColumns(viewRow, rows[i], options.Columns) {
+			rows[i] = nil
 		}
 	}
 	return nil

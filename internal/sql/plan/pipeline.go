@@ -90,6 +90,7 @@ func (q *query) planRecheck(filters []exec.Expr) {
 	}
 	table.recheck = &exec.Recheck{
 		Condition: exec.NewAnd(repeated...), FixedSlots: exec.CollectSlots(fixed...).Intersect(table.slots),
+		Filter: table.convertConjuncts(repeated),
 	}
 }
 
