@@ -381,7 +381,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
-| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
+| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | The leader locks the first free row of many candidates |
+| [A queue stayed collapsed after a burst](queue-collapses-after-burst.md) | The leader passes locked rows; spans of deleted rows anywhere in a scan |
+| [Long transactions multiplied the cost of every flush](pins-multiply-flush-cost.md) | A step visits only its own rows; pins share snapshots |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
 | [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them, and encoding one fails |
 | [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |

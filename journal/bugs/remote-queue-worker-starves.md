@@ -9,7 +9,13 @@ and the next one too. A single statement normally escapes because it is forwarde
 **Failed attempt.** Each batch that misses doubles the next one. The remote block then gets a job in 0.4 s, but keeps the surplus locks. Of eight open blocks that each claim one of eight jobs,
 four get no row; without the change each gets one. An empty result beside unclaimed jobs is worse than the stall.
 
-**Not tried.** Withdrawing the surplus locks, which would still hide those jobs for a round trip. A request that makes the leader stop at the first free row would avoid that. It needs a new field of
-`ReadRequest`, and the leader would have to pass over the rows that no longer match, whose condition only the gateway can evaluate.
+**Fix.** After a miss, `LockRows` reads 16 further candidates for each skipped row, and sends them with `LockLimit` and the query's [predicate](../design/skip-locked.md#locked-rows).
+The leader locks the first that are free and still match, and no others. Candidates in several groups take two requests: the leaders report their free rows, and the gateway locks the first.
+Both need cluster version 6.
 
-**Test.** `test/knownissues/testdata/clients/remote-queue-worker-starves.py`, an expected failure.
+The same cause stalled workers on a `regional_by_row` outbox until their timeout of 10 s. Their slowest statement now took 2.4 s, in one run.
+
+**Remaining.** A join, a partitioned table, a volatile condition and a cursor without `LIMIT` still try one candidate for each request. So does a row that has ceased to match only a condition that no predicate expresses.
+If fast local workers drain the candidates of several remote groups, each second request can still find its rows taken.
+
+**Tests.** `TestRemoteWorkerThatSkipsLockedJobsDoesNotStarve`, `TestSkipLockedPassesManyRowsInFewRequestsAndLocksNoSurplusRow`.

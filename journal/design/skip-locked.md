@@ -36,4 +36,26 @@ The stored rows are fetched without the mutex, so a division outdates each fetch
 **The objective of twice PostgreSQL's time is still missed there.** The node now uses under half a core, and a plain insert ran at 1,187 a second in one run. So commits probably wait for the
 [interval between batches](batch-interval.md), which grows with the queue delay of a shared machine.
 
-**Cost.** A write tests one flag, and in an index that has had a span it compares its key with up to 16 spans. Not measured. A reverse scan, as of a stack, still makes one request for each deleted row.
+**Cost.** A write tests one flag, and in an index that has had a span it compares its key with up to 16 spans. Not measured.
+
+Spans were later generalized in three ways, each of which removes a cost that grew with the dequeue rate:
+
+- A scan skips and records them anywhere in a page, and in both directions. Otherwise one job that stays locked hides all later spans.
+- A reverse scan leaves the keys above its first deleted row outside, or each push onto a stack would divide a span.
+- Adjacent spans merge only once they are older than the difference of their timestamps. With one span, whose timestamp was always 20 ms old, an older snapshot could skip nothing, and overload makes snapshots older.
+
+A table has at most 128 spans, and a write finds its span by a binary search.
+
+## Locked rows
+
+[Each locked row cost a request](../bugs/queue-collapses-after-burst.md), so more workers made each dequeue slower, which kept more workers running.
+
+| Option | Verdict |
+| --- | --- |
+| Larger pages or batches after a miss | [Tried](../bugs/remote-queue-worker-starves.md). They lock surplus rows |
+| The leader remembers a span of locked rows | Not built. It would make a dequeue constant, but each release of a lock would have to divide the span, and a missed one would hide a job |
+| **The leader passes locked rows within one request** | Chosen. The work is still linear in the locked rows, as in PostgreSQL |
+
+A locking scan fetches its stored rows before it has the mutex, so it cannot know how many are locked. The table keeps an estimate from the last scans, which grows fourfold after a page that was too short.
+
+A filtered query sends its candidates with `LockLimit`, and with a predicate, since a job that an `UPDATE` has completed is free but no longer matches. `LockRows` still evaluates the whole condition.
