@@ -8,6 +8,8 @@ An overloaded sale collapsed the same way, since its slow transactions pin their
 **Fix.** The first step that ends inside a bucket sorts that bucket's versions by timestamp, and each step takes only its own rows. That also serves the steps of bulk commits.
 Pins with no change between them share one snapshot and take no step, so a group has no more steps than commits. One flush examines at most 256 snapshots that are still in use.
 
+In one run of each build on a shared machine, the other regions kept 0.76 of their goodput before, and 1.00 after.
+
 **Not built.** One step for all pins, which keep its versions in memory. Long transactions would then hold memory in proportion to the write rate, instead of disk space.
 
 **Cost.** Among 25,600 snapshots of a group, an unused one can stay open for 10 s.
