@@ -14,11 +14,12 @@ type scriptedSession struct {
 	beginCount, commitCount int
 }
 
-func (s *scriptedSession) Begin(TxnOptions) Txn          { s.beginCount++; return s }
-func (*scriptedSession) BeginStatement(StatementOptions) {}
-func (*scriptedSession) CheckStatement() error           { return nil }
-func (*scriptedSession) AcknowledgeDiscard()             {}
-func (*scriptedSession) Rollback()                       {}
+func (s *scriptedSession) Begin(TxnOptions) Txn           { s.beginCount++; return s }
+func (*scriptedSession) BeginStatement(StatementOptions)  {}
+func (*scriptedSession) CheckStatement() error            { return nil }
+func (*scriptedSession) AcknowledgeDiscard()              {}
+func (*scriptedSession) PaceRefusedRetry(context.Context) {}
+func (*scriptedSession) Rollback()                        {}
 
 func (s *scriptedSession) Commit(context.Context) error {
 	s.commitCount++

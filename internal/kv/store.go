@@ -72,12 +72,15 @@ type Store interface {
 // isReceiptRefused stands for ErrReceiptRefused.
 type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) (response []byte, isReceiptRefused bool)
 
-// Session runs one transaction at a time, from one goroutine at a time. After a 40001 or 40P01, a
+// Session runs one transaction at a time, from one goroutine at a time. After a 40001, 40P01 or 53400, a
 // transaction that begins with the same statement counts as the retry: it keeps its age, and does not starve.
 type Session interface {
 	// Begin starts a transaction without blocking. The previous one must have ended, and its Txn
 	// is invalid from here on.
 	Begin(options TxnOptions) Txn
+	// PaceRefusedRetry precedes the report of the latest transaction's ConflictError. If the lock budget has refused that
+	// and an earlier attempt, it releases its locks, and waits up to a second for a turn from which on no retry is refused.
+	PaceRefusedRetry(ctx context.Context)
 }
 
 // TxnOptions are fixed for a transaction.

@@ -104,6 +104,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`currval` outlived a rolled-back sequence](currval-survives-rolled-back-sequence.md) | Its OID was reused |
 | [Forwarding made serial values go backwards](forwarded-insert-makes-serial-go-backwards.md) | Only the gateway draws values |
 | [A session's own updates closed a row to it](own-updates-make-row-hot.md) | `53400` without other traffic |
+| [A foreign key check stopped the inserts of other children](child-search-stopped-other-inserts.md) | The search for children has a predicate |
+| [A hot row refused every retry](hot-row-refused-every-retry.md) | Retries of a refused block take turns |
 | [`DROP IDENTITY` dropped another sequence](drop-identity-drops-other-sequence.md) | Every owned sequence counted as the identity |
 | [A dropped sequence broke a `CHECK`](dropped-sequence-breaks-check.md) | Every later write failed |
 | [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |

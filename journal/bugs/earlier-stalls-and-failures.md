@@ -51,7 +51,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | B4 | Overload refusals take up to 1 s | Open, [one attempt failed](open-cut-and-timeout-bugs.md#attempts-that-failed): progress/late-overload-refusals.py |
 | B5 | Goodput under overload fell to 74% | Speed only: 80% is a benchmark's goal, and the guarantees name no goodput |
 | B6 | A sudden overload gave `40003` and `58R01`, not only `53000` | Open, not attempted. No script |
-| B7 | Cross-region blocks that lock a hot row get `53400`, possibly for minutes | Open. Reproduced in 3 of 3 runs on 78b5410, where one client was refused at each of 83 to 168 attempts, and not in 1 without other writers. No fix attempted: the refusal is the [budget](../../docs/contention.md#the-budget) at work. Each admitted block stops the row for half a second, so serving the three clients of progress/hot-row-refuses-every-retry.py within 20 retries each would stop its buyers for most of the time |
+| B7 | Cross-region blocks that lock a hot row get `53400`, possibly for minutes | [Fixed later](hot-row-refused-every-retry.md). Reproduced in 3 of 3 runs on 78b5410, where one client was refused at each of 83 to 168 attempts, and not in 1 without other writers. No fix attempted: the refusal is the [budget](../../docs/contention.md#the-budget) at work. Each admitted block stops the row for half a second, so serving the three clients of progress/hot-row-refuses-every-retry.py within 20 retries each would stop its buyers for most of the time |
 | B8 | Losers of a race for a unique key get `40P01`, or `23505` after seconds | [Fixed](unique-race-false-deadlock.md) for `40P01`, unless a fault delays a withdrawal by over 1 s: `TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey`. The delay is speed only, since lock waits have no promised bound: progress/unique-race-deadlock.py |
 | B9 | Such a loser silently releases its earlier row locks | [Fixed](unique-race-released-locks.md): `TestRaceForAUniqueKeyKeepsEarlierLocks` |
 | B10 | Blocks that only read get `40001` | Fixed for [old snapshots](aged-snapshot-failed.md) (`TestOldReadingBlockFailsOnlyForASecondUncertainRow`) and [later changes](reader-moved-past-uncertainty-limit.md) (`TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit`). Open, with no script, if both rows change within the clock bound: S5 then requires a newer snapshot, and the client has already seen the older one |

@@ -26,6 +26,7 @@
 | [Exclusive locks on hot rows](hot-row-locks.md) | Two designs of the lock queue, and the gain of each rule |
 | [The order of lock queues, and one budget for a group](lock-queue-order.md) | What ordinary checkouts waited for; ranks; races for a unique key |
 | [One lock scheduler](lock-scheduler.md) | Classes, backfilling and one aging rule; why a lock on a hot row can be lost |
+| [Turns for refused locks](lock-turns.md) | Why a retry of `53400` waits at its gateway |
 | [Aligned cross-region commits](aligned-commits.md) | Why blocks that lock several hot rows delayed all checkouts |
 | [Three waits without end](lock-liveness.md) | A starved span lock, a hidden deadlock and a spinning victim |
 | [Learned locks that harm no other transaction](optional-locks.md) | Four feedback loops, and blocks that only read |

@@ -19,6 +19,7 @@ var lockMutations = []mutation{
 		"request.LockShared && request.MayPrecede", "false"},
 	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "kv/txn/retry.go", "t.retry.queueRestartCount++", ""},
 	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "sql/exec/lock.go", "min(2*rowCount,", "min(rowCount,"},
+	{integrationPackage, "TestRefusedBlocksTakeTurnsOnAHotRow", "kv/txn/lock_turn.go", "t.ExemptFromBudget()", ""},
 	{integrationPackage, "TestRetriedMigrationDoesNotDeadlockWithAnotherDatabase", "kv/txn/optional_lock.go",
 		"read.LockShared && t.retry.history.hasLockedSchema", "false"},
 	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/replica/locking_read.go",

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -80,13 +81,17 @@ func (h *Host) findDetector(scope int) clusterid.NodeID {
 	if leader := h.getGlobal().getLeaderHint(); scope == clusterScope && leader != 0 {
 		return leader
 	}
-	detector := h.Node
+	return cmp.Or(h.FindFirstReachableNode(h.Region), h.Node)
+}
+
+// FindFirstReachableNode returns the lowest ID among the reachable nodes of region, or zero. Nodes usually agree on it.
+func (h *Host) FindFirstReachableNode(region clusterid.RegionID) (first clusterid.NodeID) {
 	for id, node := range h.GetTopology().Nodes {
-		if node.Region == h.Region && id < detector && h.Transport.IsReachable(id) {
-			detector = id
+		if node.Region == region && (first == 0 || id < first) && (id == h.Node || h.Transport.IsReachable(id)) {
+			first = id
 		}
 	}
-	return detector
+	return first
 }
 
 // ListEdges returns the waits in the groups that this node leads, except local ones shorter than minLocalWait.

@@ -75,6 +75,9 @@ func (s *Store) NewSession() kv.Session { return s }
 // Begin implements kv.Session.
 func (s *Store) Begin(options kv.TxnOptions) kv.Txn { return &transaction{store: s, options: options} }
 
+// PaceRefusedRetry implements kv.Session.
+func (s *Store) PaceRefusedRetry(context.Context) {}
+
 // InitialRegions implements kv.Store.
 func (s *Store) InitialRegions() []string { return s.regions }
 

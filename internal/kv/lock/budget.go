@@ -41,8 +41,8 @@ func (b *budget) decayCount(now hlc.Timestamp) {
 // recordDelay accounts for a wait for a cross-region exact lock of holder.
 func (b *budget) recordDelay(waiter *Waiter, holder *Owner, now hlc.Timestamp) {
 	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
-	// A request that reports its stall comes again.
-	if !isProtected || waiter.isCharged || waiter.ReportsStall {
+	// A request that reports its stall comes again. A session may wait for the release of its own previous transaction.
+	if !isProtected || waiter.isCharged || waiter.ReportsStall || waiter.owner.isOfSession(holder.LockOptions.ProcessID) {
 		return
 	}
 	if holder.hasDelayedRequest {
@@ -68,7 +68,7 @@ func (t *Table) isHotPastBudget(owner *Owner, key []byte, mode Mode, now hlc.Tim
 	if mode.IsExclusive {
 		excluded = kvrow.AllColumns
 	}
-	return t.budget.isExceeded() && t.isHot(key, excluded, now) && !t.isOnlyUser(owner, key, now)
+	return t.budget.isExceeded() && t.isHot(key, excluded, now) && t.hasOtherUsers(owner, key, now)
 }
 
 // isRefusable reports whether the budget applies to a cross-region request for mode. own may be nil.

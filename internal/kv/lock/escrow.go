@@ -273,7 +273,6 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kvr
 		// Even if the request waits, the row now counts as one with escrow holds.
 		row.escrow = t.newEscrowState()
 	}
-	t.recordTraffic(owner, write.Key)
 	if conflict := t.findRowConflict(owner, write.Key, row, own, mode, &scope{change: newRowChange(write)}); conflict != nil {
 		return protocol.Blocked, conflict
 	}
@@ -317,6 +316,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kvr
 			}
 		}
 		t.extendEscrow(t.grant(owner, write.Key, row, own, mode), write.Hold)
+		t.recordTraffic(owner, write.Key)
 	}
 	return status, nil
 }

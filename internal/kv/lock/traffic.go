@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"regionsql/internal/hlc"
-	"regionsql/internal/kvrow"
 )
 
 // rowTraffic says whose holds a row has had recently.
@@ -20,7 +19,7 @@ type trafficLog struct {
 	prunedAt hlc.Timestamp
 }
 
-// recordTraffic accounts for a hold of owner on key.
+// recordTraffic accounts for a hold that owner is granted on key.
 func (t *Table) recordTraffic(owner *Owner, key []byte) {
 	if !t.budget.isExceeded() || t.CountDeltas == nil {
 		t.traffic.rows = nil
@@ -36,11 +35,8 @@ func (t *Table) recordTraffic(owner *Owner, key []byte) {
 	}
 	row := log.rows[string(key)]
 	if row == nil {
-		row = &rowTraffic{}
+		row = &rowTraffic{processID: owner.LockOptions.ProcessID}
 		log.rows[string(key)] = row
-		if t.CountDeltas(key, kvrow.AllColumns, windowStart) == 0 { // Holds that were not recorded may be anyone's.
-			row.processID = owner.LockOptions.ProcessID
-		}
 	}
 	if row.processID != owner.LockOptions.ProcessID {
 		row.otherHoldAt = now
@@ -48,9 +44,20 @@ func (t *Table) recordTraffic(owner *Owner, key []byte) {
 	row.processID, row.lastHoldAt = owner.LockOptions.ProcessID, now
 }
 
-// isOnlyUser reports whether all holds on key within activityWindow are known to be those of owner's session.
-func (t *Table) isOnlyUser(owner *Owner, key []byte, now hlc.Timestamp) bool {
+// hasOtherUsers reports whether a hold on key within activityWindow is known not to be of owner's session. The holds
+// from before the budget was exceeded are unknown, but a row that others keep hot soon has a later one.
+func (t *Table) hasOtherUsers(owner *Owner, key []byte, now hlc.Timestamp) bool {
 	row := t.traffic.rows[string(key)]
-	return row != nil && row.processID != 0 && row.processID == owner.LockOptions.ProcessID &&
-		row.otherHoldAt <= now.Add(-activityWindow)
+	if row == nil {
+		return false
+	}
+	otherHoldAt := row.lastHoldAt
+	if owner.isOfSession(row.processID) {
+		otherHoldAt = row.otherHoldAt
+	}
+	return otherHoldAt > now.Add(-activityWindow)
+}
+
+func (o *Owner) isOfSession(processID int32) bool {
+	return processID != 0 && processID == o.LockOptions.ProcessID
 }

@@ -60,6 +60,9 @@ const (
 	MethodReadChanges
 	MethodListFeedUsages
 	MethodFindReceipt
+	// MethodReserveLockTurn takes the key of a row that the lock budget has refused. It returns the time until the
+	// reserved turn, or nothing. It is sent from cluster version 6 on.
+	MethodReserveLockTurn
 	transactionMethodLimit
 )
 

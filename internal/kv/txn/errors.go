@@ -48,6 +48,10 @@ func newBudgetError() *pgerror.Error {
 	return err
 }
 
+func isBudgetError(err error) bool {
+	return err != nil && pgerror.GetCode(err) == pgerror.HotRowBudgetExceeded
+}
+
 // convertRefusal returns the error for a status that the caller cannot recover from.
 func (t *transaction) convertRefusal(refused *call) error {
 	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home, refused.Response.ConflictingRead)

@@ -48,6 +48,7 @@ type Gateway struct {
 	registry          registry
 	batchLimiter      batchLimiter
 	deferralCounts    deferralCounts
+	turnSchedule      turnSchedule
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
 	hasDiskSpace      func(isGrowth bool) bool
 	// fullDisks is nil unless a node's disk is full.
@@ -75,6 +76,7 @@ func NewGateway(config Config) *Gateway {
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
 	g.host.Transport.Handle(protocol.MethodListLockWaits, g.serveListLockWaits)
 	g.host.Transport.Handle(protocol.MethodBreakLockWaits, g.serveBreakLockWaits)
+	g.host.Transport.Handle(protocol.MethodReserveLockTurn, g.serveReserveLockTurn)
 	return g
 }
 

@@ -46,6 +46,8 @@ type retryHistory struct {
 	// schemaConflictCount counts the global conflicts that are not known to have been on a table's rows.
 	schemaConflictCount int
 	wasVictim           bool
+	// wasRefused is set if the budget has refused a lock of an attempt.
+	wasRefused bool
 	// hasLockedSchema is set if an attempt has asked for a lock on one of the cluster's own rows, as a schema change does.
 	hasLockedSchema bool
 	// wasRemoteReader is set if the last attempt only read, and rows of several regions changed as it began.
@@ -89,8 +91,9 @@ func (t *transaction) recordOutcome() {
 	t.evaluateLearnedLocks()
 	t.learnFromConflict()
 	t.recordWriterOutcome()
-	if pgerror.IsRetryable(t.failure) || t.statement.hasFailedFetch {
+	if pgerror.IsRetryable(t.failure) || isBudgetError(t.failure) || t.statement.hasFailedFetch {
 		t.session.lastFailure = t.retry.getHistoryAfter(t.id.Start, t.failure, t.routing.readsAtLeaders && t.hasOnlyRead())
+		t.session.lastFailure.wasRefused = t.retry.history.wasRefused || t.findRefusedRow() != nil
 		t.session.lastFailure.hasLockedSchema = t.retry.history.hasLockedSchema || t.locks.hasSchema
 	}
 }

@@ -112,6 +112,9 @@ func (t *Transaction) EndAttempts(err error) error {
 		t.Locks.ReleaseRetainedLocks()
 	}
 	if err != nil {
+		if _, isConflict := errors.AsType[*kv.ConflictError](err); isConflict {
+			t.store.PaceRefusedRetry(t.execution.Ctx)
+		}
 		err = t.reportCommittedPart(t.Schema.describeConflict(err))
 		t.maybeDelayDeadlockVictim(err)
 	}
