@@ -228,8 +228,8 @@ func appendGroupKeys(buffer []byte, values []types.Value) []byte {
 	return buffer
 }
 
-// visitCandidates visits the children of keys, and possibly other rows. It scans each distinct prefix once, so a
-// child table without a suitable index is read once for all keys.
+// visitCandidates visits the children of keys, and possibly other rows, which visit must ignore. It scans each distinct
+// prefix once, so a child table without a suitable index is read once for all keys.
 func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit func(child []types.Value) error) error {
 	var prefixes keySet
 	var scans []kv.Scan
@@ -244,6 +244,7 @@ func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit 
 	}
 	row := r.child.allocateRow()
 	options := kv.ReadOptions{Columns: r.childDecoder.Columns, SeeStatementWrites: true, AreRowsUnused: true}
+	options.Predicate = r.encodePredicate(keys)
 	for chunk := range slices.Chunk(scans, maxScansPerCall) {
 		err := table.VisitPairs(s.Ctx, s.Txn, chunk, options, func(pair kv.Pair) error {
 			if err := r.childDecoder.Decode(pair.Key, pair.Row, row); err != nil {
@@ -256,4 +257,22 @@ func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit 
 		}
 	}
 	return nil
+}
+
+// encodePredicate returns a predicate that the children of keys match, on the columns that their prefixes leave open.
+// The search then conflicts with no child of another parent (S30).
+func (r childSearch) encodePredicate(keys [][]types.Value) (predicate kv.Predicate) {
+	index := r.childPrefix.index
+	for position, ordinal := range r.childOrdinals {
+		lacksValue := func(key []types.Value) bool { return position >= len(key) || key[position].IsNull() }
+		if len(keys) == 0 || slices.Contains(r.childPrefix.positions, position) || slices.ContainsFunc(keys, lacksValue) {
+			continue
+		}
+		values := make([]types.Value, len(keys))
+		for i, key := range keys {
+			values[i] = key[position]
+		}
+		predicate = table.NewConjunction(predicate, index.NewMembership(ordinal, values))
+	}
+	return predicate
 }

@@ -101,6 +101,22 @@ func (x *Index) NewComparison(ordinal int, outcomes Outcomes, constants []types.
 	return kv.Predicate(encoder.encoded)
 }
 
+// NewMembership returns a predicate that matches at least the rows whose column at ordinal equals one of values, which are
+// not NULL and not empty. If they are too many for a list, it matches their range.
+func (x *Index) NewMembership(ordinal int, values []types.Value) kv.Predicate {
+	if x.NewComparison(ordinal, IsNotNull, nil) == "" {
+		return "" // The type may have no order.
+	}
+	if listed := x.NewComparison(ordinal, IsEqual, values); listed != "" {
+		return listed
+	}
+	compareKeys := func(a, b types.Value) int {
+		return bytes.Compare(types.AppendKey(nil, a, types.KeyOrder{}), types.AppendKey(nil, b, types.KeyOrder{}))
+	}
+	return NewConjunction(x.NewComparison(ordinal, IsGreater|IsEqual, []types.Value{slices.MinFunc(values, compareKeys)}),
+		x.NewComparison(ordinal, IsLess|IsEqual, []types.Value{slices.MaxFunc(values, compareKeys)}))
+}
+
 func isPredicateType(t types.Type) bool {
 	if _, isBuiltIn := types.FromOID(t.OID); !isBuiltIn || t.Definition != nil {
 		return false

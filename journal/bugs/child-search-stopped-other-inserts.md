@@ -1,0 +1,14 @@
+# A foreign key check stopped the inserts of other children
+
+Found by a model testing at scale. The `DELETE` of a product scanned 600,000 order lines of other products, and stopped their inserts for 6 s.
+
+**Cause.** Without an index on the foreign key, the search for children scans their table. Unlike a query it had no [predicate](../design/scan-predicates.md), so every new
+child failed it, and its third attempt locked the whole table.
+
+**Fix.** The search passes the removed keys as its predicate, for each column that its prefix leaves open. Beyond 2 KiB of keys it passes their range.
+
+**Elsewhere.** Cascades, deferred checks and a subscription's search for a row by its replica identity share that function.
+
+**What remains.** Several hundred scattered keys match every child in their range, and a key of a type without cheap comparisons matches all.
+
+**Test.** `TestS30SearchForChildrenConflictsOnlyWithChildrenOfItsParents`.
