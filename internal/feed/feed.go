@@ -192,19 +192,21 @@ func (s *Service) Find(ctx context.Context, name string) (*Feed, error) {
 }
 
 // List returns all feeds, ordered by name.
-func (s *Service) List(ctx context.Context) ([]*Feed, error) {
-	var pairs []kv.Pair
-	err := kv.RunTransaction(ctx, s.Store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		pairs = nil
-		for scans := []kv.Scan{{Span: changelog.FeedSpan}}; !scans[0].Done; pairs = append(pairs, scans[0].Pairs...) {
-			if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
-				return err
-			}
-		}
-		return nil
+func (s *Service) List(ctx context.Context) (feeds []*Feed, err error) {
+	err = kv.RunTransaction(ctx, s.Store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
+		feeds, err = ReadAll(ctx, txn)
+		return err
 	})
-	if err != nil {
-		return nil, err
+	return feeds, err
+}
+
+// ReadAll is List within txn.
+func ReadAll(ctx context.Context, txn kv.Txn) ([]*Feed, error) {
+	var pairs []kv.Pair
+	for scans := []kv.Scan{{Span: changelog.FeedSpan}}; !scans[0].Done; pairs = append(pairs, scans[0].Pairs...) {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
+			return nil, err
+		}
 	}
 	return decodeFeeds(pairs)
 }

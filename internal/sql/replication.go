@@ -302,6 +302,9 @@ func (c replicationClient) GetPendingTermination() error {
 }
 
 func (e *Engine) enableLogicalReplication() {
-	e.logical = logical.NewNode(logical.Config{Feeds: e.config.Feeds, ReadCatalog: e.node.ReadCatalog})
+	e.logical = logical.NewNode(logical.Config{Feeds: e.config.Feeds, Catalogs: &e.node.Catalogs, ReadCatalog: e.node.ReadCatalog})
 	e.background.Go(func() { e.config.Jobs.RunPeriodicTask("the search for orphaned slots", e.logical.DropOrphanedSlots) })
+	e.background.Go(func() {
+		e.config.Jobs.RunPeriodicTask("the search for recorded databases", e.logical.UpdateRecordedDatabases)
+	})
 }

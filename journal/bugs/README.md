@@ -487,6 +487,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A restored dump sold one region's stock everywhere](dump-turns-gateway-region-into-constant.md) | The parser reads the hint for `gateway_region()` |
 | [Zero loss was not certified after a witness had been cut off](certificate-withheld-without-cause.md) | Only a lost disk counts, and `sim region-loss` requires the certificate again |
 | [A feed omitted and altered changes](feed-infers-operations.md) | Writers record their operations |
+| [`test_decoding` sent only net changes of a table in no publication](text-plugin-sends-net-changes.md) | Such a slot makes its database record operations |
 | [A publication had the wrong tables, or changes that no subscriber could apply](publication-has-wrong-rows.md) | Ancestors and `UNLOGGED` count, and each changed row needs an identity |
 | [A portal returned a row that was committed after its first fetch](portal-sees-later-commit.md) | It waits for the slowest clock, as a cursor does |
 | [An interrupted recovery on an excluded node made it a member again](excluded-node-rejoins-by-later-fence.md) | A later fence is no membership for a replica with lost entries |

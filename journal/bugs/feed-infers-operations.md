@@ -12,7 +12,7 @@ Most of these stopped a PostgreSQL subscriber permanently.
 
 **Fix.** [Operation records](../design/operation-records.md), under cluster version 6. The remaining inference sorts on disk, so it splits an update only for a real collision.
 
-**Still open.** `test_decoding` sends net changes for a table that is in no publication.
+That left [tables in no publication](text-plugin-sends-net-changes.md).
 
 **Tests.** `TestS35*`, `TestPublicationAppliesFromItsStatement`, `TestLargeUpdateOfUniqueKeysStaysAnUpdate`, `TestOperationsSurviveMovesAndRestarts` and `TestSlotContinuesThroughTheActivationOfOperationRecords`.
 `TestRandomTransactionsReachPostgresSubscriber` passed 46 seeds, and fails 5 of its 6 without the records.

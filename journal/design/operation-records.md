@@ -14,6 +14,7 @@ The flush skips these keys, and only a stream that names their index gets them.
 - Most records have no value, because the net change has the first and the last row. Only a second write of a key carries the row that it replaces.
 - One counter of the process orders the records. Transactions with equal timestamps do not conflict, so their operations may interleave, and no transaction identifier is needed.
 - An escrow update has no record. One would end forwarded combining, the read at the commit and commits of logged holds without a prepare.
+- [A `test_decoding` slot](../bugs/text-plugin-sends-net-changes.md) gives all tables of its database records.
 - What no record explains still goes through the old inference. That one rule covers escrow updates, 0.4.0's logs, and a transaction that is open during `finalize`.
 
 | Rejected | Reason |
@@ -23,7 +24,6 @@ The flush skips these keys, and only a stream that names their index gets them.
 | Rows in the keys of deletions, without a change to the flush | Keys end at 8 KiB, and Pebble would get a tombstone for each |
 | A bit of the storage identifier as the mark | An OID above 2^31 would keep real rows from being stored |
 | A hidden field in the row | A deletion has no row |
-| Records while a `test_decoding` slot exists | Writers learn of publications through the schema, so each such slot would need two schema changes. It is not built, and so unpublished tables keep net changes |
 
 ## Cost
 

@@ -11,6 +11,7 @@ var feedMutations = []mutation{
 	{"feed", "TestS34StreamWaitsForTheExportOfACommit", "feed/stream.go", "EnforcedLosses > 0", "EnforcedLosses > 9"},
 	{"kv/mvcc", "TestS35OperationRecordsAreCapturedButNotStored", "kv/mvcc/flush.go", " && !kvkey.IsOperationRecord(viewAsBytes(row.key))", ""},
 	{"sql/logical", "TestS35PublishedTableDeliversEachOperationInOrder", "sql/dml/operation_record.go", "return rows[0], err", "return nil, err"},
+	{"sql/logical", "TestS35TextSlotDeliversEachOperationWithoutAPublication", "sql/logical/slot.go", "slot.Plugin == TextPluginName", "false"},
 	{"sql/logical", "TestS35BlockIsDecodedWithTheCatalogOfEachStatement", "sql/dml/update.go", " || !run.allowsEscrow()", ""},
 	{"sql/subscription", "TestLateCommitOfAnEarlierWorkerIsNotRepeated", "sql/subscription/worker.go",
 		"err == nil && !reflect.DeepEqual(stored, w.progress)", "err == nil && stored.position == 1"},

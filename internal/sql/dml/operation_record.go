@@ -9,12 +9,12 @@ import (
 	"regionsql/internal/kvrow"
 )
 
-// Each change of a row in a published table has an operation record (kvkey.OperationIndex), except for an escrow update.
+// Each change of a row in a table that a slot can send has an operation record (kvkey.OperationIndex), except for an escrow update.
 // That changes no key and precedes all other writes of its row, so its net change says everything.
 
 // needsOperationRecords is evaluated once for each execution.
 func (b *batch) needsOperationRecords() bool {
-	return (b.isPublished || b.state.RecordedTables[b.table.OID]) && b.state.Txn.GetClusterVersion() >= clusterversion.Version6
+	return (b.hasOperationRecords || b.state.RecordedTables[b.table.OID]) && b.state.Txn.GetClusterVersion() >= clusterversion.Version6
 }
 
 // allowsEscrow is false after a recorded schema change, because a decoder reads net changes with the committed catalog.

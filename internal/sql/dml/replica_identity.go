@@ -17,6 +17,7 @@ var eventsOnDelete = map[schema.Action]schema.Privileges{
 }
 
 func (w *writer) compilePublications(catalog *schema.Catalog) {
+	w.hasOperationRecords = catalog.HasOperationRecords(w.table)
 	if w.isPublished = catalog.IsPublished(w.table); w.isPublished {
 		w.identityErrors.update = checkReplicaIdentity(catalog, w.table, schema.Update)
 		w.identityErrors.deletion = checkReplicaIdentity(catalog, w.table, schema.Delete)

@@ -32,6 +32,8 @@ type writer struct {
 	// tracksRows is set if the statement may reach a row that it has already written.
 	tracksRows  bool
 	isPublished bool
+	// hasOperationRecords is the result of schema.Catalog.HasOperationRecords.
+	hasOperationRecords bool
 	// identityErrors has the result of checkReplicaIdentity for updates and for deletions, if isPublished is set.
 	identityErrors struct{ update, deletion error }
 	// isActionTarget is set if a referential action may change the table.

@@ -51,8 +51,8 @@ type Context struct {
 	LastDraw table.Draw
 	// SerialRecordReads holds the StorageID of each index whose table.SerialRecord Txn has read.
 	SerialRecordReads []uint32
-	// RecordedTables is nil until Txn records a schema change for change feeds. It then has the OID of each table that was
-	// published before one, and whose writes therefore still need operation records.
+	// RecordedTables is nil until Txn records a schema change for change feeds. It then has the OID of each table that had
+	// operation records before one, and whose writes therefore still need them.
 	RecordedTables map[uint32]bool
 	// MemoryLimit bounds the bytes that one statement buffers. Zero is DefaultMemoryLimit.
 	MemoryLimit int64

@@ -18,7 +18,7 @@ type catalogHistory struct {
 	// changes follow the current operation.
 	changes []schema.CatalogChange
 	// isRecorded is true for each table that was published when the transaction began or created it. Only test_decoding
-	// has others.
+	// has others, and only in a transaction that has not seen schema.Database.RecordsOperations.
 	isRecorded map[schema.OID]bool
 }
 
@@ -26,10 +26,11 @@ type catalogHistory struct {
 func (h *catalogHistory) start(d *Decoder, catalog *schema.Catalog, relations relationSet) changelog.IndexSet {
 	h.catalog, h.isRecorded = catalog, map[schema.OID]bool{}
 	indexes := changelog.IndexSet{}
+	recordsAll := h.changes[0].RecordsAllOperations(d.slot.Database)
 	addRelations := func(relations relationSet) {
 		for index, r := range relations {
 			if _, isKnown := h.isRecorded[r.table.OID]; !isKnown {
-				h.isRecorded[r.table.OID] = r.catalog.IsPublished(r.table)
+				h.isRecorded[r.table.OID] = recordsAll || r.catalog.IsPublished(r.table)
 			}
 			indexes[index] = true
 		}

@@ -10,6 +10,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -18,6 +21,14 @@ var (
 	oneRegion    = servertest.Options{Regions: []string{"us-east"}}
 	threeRegions = servertest.Options{NodesPerRegion: 1}
 )
+
+// withoutOperationRecords returns options for a cluster of the previous version, in which a slot has only net changes.
+func withoutOperationRecords(options servertest.Options) servertest.Options {
+	options.Configure = func(_ clusterid.NodeID, config *server.Config) {
+		config.ClusterVersions = clusterversion.Range{Oldest: clusterversion.First, Latest: clusterversion.Version6 - 1}
+	}
+	return options
+}
 
 func runOnCluster(t *testing.T, options servertest.Options, test func(*testing.T, *servertest.Cluster)) {
 	t.Parallel()
@@ -65,7 +76,7 @@ func checkError(t *testing.T, connection *pgx.Conn, statement, expectedCode stri
 
 // The slot is read only after the schema has changed several times, and after its old storage is gone.
 func TestDecoderFollowsTruncationsAndRewrites(t *testing.T) {
-	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+	runOnCluster(t, withoutOperationRecords(threeRegions), func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		executeEach(t, connection, "CREATE TABLE t (id int PRIMARY KEY, n int)")
 		createTextSlot(t, connection, "s")
@@ -116,7 +127,7 @@ func TestOldRowsAndEscrowUpdatesHaveCommittedValues(t *testing.T) {
 }
 
 func TestChangesOfATransactionDoNotCollideInUniqueIndexes(t *testing.T) {
-	runOnCluster(t, threeRegions, func(t *testing.T, cluster *servertest.Cluster) {
+	runOnCluster(t, withoutOperationRecords(threeRegions), func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		executeEach(t, connection, `CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, region text NOT NULL)
 			WITH (locality = 'regional_by_row', region_column = 'region')`,

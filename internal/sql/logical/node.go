@@ -26,6 +26,7 @@ import (
 // Config is what a Node needs.
 type Config struct {
 	Feeds       *feed.Service
+	Catalogs    *schema.Cache
 	ReadCatalog func(context.Context, kv.StatementOptions) (*schema.Catalog, error)
 }
 

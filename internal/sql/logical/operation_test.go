@@ -128,12 +128,12 @@ func TestIndirectChangeNeedsAReplicaIdentity(t *testing.T) {
 
 // The transaction is a bulk one, and needs the temporary files of the decoder.
 func TestLargeUpdateOfUniqueKeysStaysAnUpdate(t *testing.T) {
-	for name, publish := range map[string]string{"published": "CREATE PUBLICATION p FOR TABLE t", "unpublished": "SELECT"} {
+	for name, options := range map[string]servertest.Options{"records": oneRegion, "net changes": withoutOperationRecords(oneRegion)} {
 		t.Run(name, func(t *testing.T) {
-			runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+			runOnCluster(t, options, func(t *testing.T, cluster *servertest.Cluster) {
 				const rowCount = 3000
 				connection := cluster.Connect(1)
-				executeEach(t, connection, "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, padding text)", publish,
+				executeEach(t, connection, "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, padding text)", "CREATE PUBLICATION p FOR TABLE t",
 					fmt.Sprintf("INSERT INTO t SELECT i, repeat('a', 400) || i, repeat('x', 1500) FROM generate_series(1, %d) i", rowCount))
 				createTextSlot(t, connection, "s")
 				executeEach(t, connection, "UPDATE t SET code = upper(code)")

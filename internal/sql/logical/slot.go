@@ -134,8 +134,11 @@ func (n *Node) CreateSlot(
 	if pgerror.GetCode(err) == pgerrcode.DuplicateObject {
 		err = pgerror.New(pgerrcode.DuplicateObject, `replication slot "%s" already exists`, slot.Name)
 	}
+	if hold.slot = slot; err == nil && slot.Plugin == TextPluginName {
+		err = n.UpdateRecordedDatabases(ctx)
+	}
 	var start hlc.Timestamp
-	if hold.slot = slot; err == nil {
+	if err == nil {
 		start, err = takeSnapshot()
 	}
 	if err == nil {

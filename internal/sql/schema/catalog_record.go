@@ -72,6 +72,12 @@ func AppendCatalogRecord(changes []CatalogChange, key []byte, row kvrow.Row) ([]
 	return changes, err
 }
 
+// RecordsAllOperations reports whether the change has the descriptor of database, with RecordsOperations set.
+func (c CatalogChange) RecordsAllOperations(database OID) bool {
+	descriptor := castDescriptor[*Database](c.descriptors[database])
+	return descriptor != nil && descriptor.RecordsOperations
+}
+
 // ApplyTo returns the catalog that the change makes of base.
 func (c CatalogChange) ApplyTo(base *Catalog) *Catalog {
 	editor := base.Edit()

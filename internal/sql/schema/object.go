@@ -57,6 +57,8 @@ type Database struct {
 	// FormerOverloads are the names of built-in functions that a dropped or renamed routine had. An index entry may still
 	// have the result of such a routine.
 	FormerOverloads []string `json:",omitzero" version:"6"`
+	// RecordsOperations is set while a slot sends all tables of the database, which then have operation records (S35).
+	RecordsOperations bool `json:",omitzero" version:"6"`
 }
 
 // Extension records a CREATE EXTENSION of one of builtin.Extensions.

@@ -185,6 +185,17 @@ func (c *Catalog) IsPublished(table *Table) bool {
 	})
 }
 
+// RecordsAllOperations reports whether every table of database for which IsPublishable holds has operation records.
+func (c *Catalog) RecordsAllOperations(database OID) bool {
+	descriptor := c.GetDatabase(database)
+	return descriptor != nil && descriptor.RecordsOperations
+}
+
+// HasOperationRecords reports whether writes of table have operation records, in cluster version 6.
+func (c *Catalog) HasOperationRecords(table *Table) bool {
+	return c.IsPublished(table) || table.IsPublishable() && c.RecordsAllOperations(c.GetNamespace(table.Namespace).Database)
+}
+
 // listRepublishedTables returns the tables of which the publication oid has other operations than before the edits.
 func (e *Editor) listRepublishedTables(oid OID) (tables []OID) {
 	getOperations := func(catalog *Catalog, tableOID OID) Operations {

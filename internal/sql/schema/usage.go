@@ -165,13 +165,25 @@ func (c *Catalog) findDatabaseOf(oid OID) OID {
 	return 0
 }
 
+// changesOnlyRecording reports whether oid is a database of which only RecordsOperations has changed. That conflicts with
+// no transaction: one that has not seen the field began before the creation of the slot.
+func (e *Editor) changesOnlyRecording(oid OID) bool {
+	original, current := e.base.GetDatabase(oid), e.GetDatabase(oid)
+	if original == nil || current == nil || original.RecordsOperations == current.RecordsOperations {
+		return false
+	}
+	reverted := *current
+	reverted.RecordsOperations = original.RecordsOperations
+	return Equal(&reverted, original)
+}
+
 // saveCatalogUseRows writes the rows of getCatalogUseKey for the changes of the descriptors changed, and of the regions.
 func (e *Editor) saveCatalogUseRows(txn kv.Txn, changed []OID) error {
 	isChanged := map[OID]bool{}
 	if e.regions.Generation != e.base.regions.Generation {
 		isChanged[0] = true
 	}
-	for _, oid := range changed {
+	for _, oid := range slices.DeleteFunc(slices.Clone(changed), e.changesOnlyRecording) {
 		isChanged[max(e.findDatabaseOf(oid), e.base.findDatabaseOf(oid))] = true
 	}
 	for database := range isChanged {
@@ -188,7 +200,9 @@ func getInitialUseKey() []byte { return getDatabaseUseKey(0) }
 
 // saveInitialUseRow writes the row of getInitialUseKey if the changes of changed may affect a user of that catalog.
 func (e *Editor) saveInitialUseRow(txn kv.Txn, changed []OID) error {
-	isRelevant := func(oid OID) bool { return oid < FirstUserOID || e.GetNamespace(oid) != nil }
+	isRelevant := func(oid OID) bool {
+		return oid < FirstUserOID && !e.changesOnlyRecording(oid) || e.GetNamespace(oid) != nil
+	}
 	if !e.hasReservedOIDs && !slices.ContainsFunc(e.listAffected(changed), isRelevant) {
 		return nil
 	}
@@ -199,7 +213,7 @@ func (e *Editor) saveInitialUseRow(txn kv.Txn, changed []OID) error {
 // Default privileges and extensions are exempt: only a schema change reads them, and that is repeated on the latest catalog.
 func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 	original, current := castDescriptor[*Database](e.base.descriptors[oid]), castDescriptor[*Database](e.descriptors[oid])
-	if original == nil {
+	if original == nil || e.changesOnlyRecording(oid) {
 		return nil
 	}
 	if current != nil && slices.Equal(changed, []OID{oid}) {
