@@ -27,7 +27,7 @@ func newWorkloadCommand() *cobra.Command {
 	initCommand := newCommandGroup("init", "Create and load a workload's tables", newShopInitCommand(flags),
 		newHistoryInitCommand(flags))
 	runCommand := newCommandGroup("run", "Drive a workload and check every answer",
-		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newRepriceRunCommand(flags),
+		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newOverloadRunCommand(flags), newRepriceRunCommand(flags),
 		newHistoryRunCommand(flags),
 		newSQLHistoryRunCommand(flags))
 	checkCommand := newCommandGroup("check", "Verify what earlier runs recorded", newShopCheckCommand(flags),

@@ -190,6 +190,16 @@ func newFlashSaleRunCommand(flags *workloadFlags) *cobra.Command {
 	return command
 }
 
+func newOverloadRunCommand(flags *workloadFlags) *cobra.Command {
+	overload := new(shop.Overload)
+	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Overload: overload}},
+		"overload", "Run the shop with a load on the primary region whose rate changes each second")
+	command.Flags().StringVar(&overload.Load, "load", shop.ShopLoad,
+		"shop for that region's part of the mix, sale for full checkouts of five of its rows, or queue for SKIP LOCKED")
+	command.Flags().Float64SliceVar(&overload.Rates, "rates", nil, "arrivals in each second of the measurement")
+	return command
+}
+
 func newRepriceRunCommand(flags *workloadFlags) *cobra.Command {
 	repricing := new(shop.Repricing)
 	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Repricing: repricing}},

@@ -1,11 +1,10 @@
-// Package admission makes new transactions wait while requests queue for a CPU that they need, so that running
+// Package admission makes new transactions wait while requests queue for a resource that they need, so that running
 // transactions, replication and heartbeats go first, and refuses those that wait too long.
 //
-// It measures that queue directly, with a probe that takes one pass through the ready work, so waits
-// for the WAN, a disk or a lock never count as load. During an overload a quota of transactions
-// starts per pass. That needs no tuning to the workload, and admits at once when the CPUs are idle.
-// A gateway has one Controller for its own processors, and one for each overloaded peer (gateway.go).
-// journal/design/admission-control.md has the alternatives.
+// A Controller guards the gateway's own processors. It measures their queue with a probe that takes one pass through the
+// ready work, and during an overload starts a quota of transactions per pass. A Destination guards a leader or another
+// node in any region, with a window of calls. Both share one kind of queue (queue.go), and in neither do waits for the WAN
+// or for a lock count as load. journal/design/admission-control.md has the alternatives.
 package admission
 
 import (
@@ -17,7 +16,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/ctxtime"
-	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 )
 
@@ -27,19 +25,14 @@ const (
 	targetQueueDelay  = 5 * time.Millisecond
 	overloadWindow    = 100 * time.Millisecond
 	minSlowProbeCount = 3
-
-	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals, each
-	// of which costs half as much as a short query. A waiter that is not yet refused costs nothing.
-	refusalsPerAdmission = 1
-
-	// Waiters are admitted in order and refused after burstTimeout, which lets the backlog of a stall drain. A sustained
-	// backlog will not be served, so sustainedTimeout applies to it, and its newest waiters go first.
-	burstTimeout     = 400 * time.Millisecond
-	sustainedTimeout = 50 * time.Millisecond
 )
 
-var errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
-	Message: "the node is overloaded and refused to start the transaction", Hint: "Retry after a backoff."}
+var (
+	errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
+		Message: "the node is overloaded and refused to start the transaction", Hint: "Retry after a backoff."}
+	errDestinationOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
+		Message: "a node that stores the transaction's rows is overloaded", Hint: "Retry the transaction after a backoff."}
+)
 
 // Resource describes the processors of one node.
 type Resource struct {
@@ -54,13 +47,13 @@ type Resource struct {
 
 // Controller admits the transactions that need one Resource. It is safe for concurrent use.
 type Controller struct {
-	// gateway is nil, or the controller of the gateway's own processors. Its sustained overload shortens the timeout here too.
-	gateway *Controller
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
-	// isSustained is that of the current overload's backlogTracker, and hasStandingQueue that of its quotaSizer.
-	isSustained, hasStandingQueue atomic.Bool
-	waiterAdded                   chan struct{}
+	// isSustained is that of the current overload's backlogTracker.
+	isSustained atomic.Bool
+	// queueDelay is the latest measurement of the current overload, in nanoseconds.
+	queueDelay  atomic.Int64
+	waiterAdded chan struct{}
 
 	mutex sync.Mutex
 	queue fairQueue
@@ -80,7 +73,15 @@ func (c *Controller) Run(ctx context.Context, resource Resource) {
 	}
 }
 
-func (c *Controller) isInSustainedOverload() bool { return c != nil && c.isSustained.Load() }
+// localLoad describes the gateway's own processors.
+type localLoad struct {
+	queueDelay  time.Duration
+	isSustained bool
+}
+
+func (c *Controller) getLoad() localLoad {
+	return localLoad{time.Duration(c.queueDelay.Load()), c.isSustained.Load()}
+}
 
 func (r *Resource) isSaturated() bool { return r.IsSaturated != nil && r.IsSaturated() }
 
@@ -99,12 +100,11 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	c.isOverloaded.Store(true)
 	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
-		waiterCount := c.startPass(sizer.getQuota(), backlog.isSustained || c.gateway.isInSustainedOverload(), queueDelay > 0)
-		backlog.recordPass(waiterCount, queueDelay > targetQueueDelay && resource.isSaturated())
+		waiterCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())
 		c.isSustained.Store(backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
+		c.queueDelay.Store(int64(queueDelay))
 		sizer.recordPass(queueDelay, waiterCount > 0)
-		c.hasStandingQueue.Store(sizer.hasStandingQueue())
 		if waiterCount > 0 {
 			continue
 		}
@@ -119,25 +119,15 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	}
 }
 
-// startPass renews the quota, and admits waiters with it. With mayRefuse, it refuses some that have waited too long.
-func (c *Controller) startPass(quota int, isSustained, mayRefuse bool) (leftOverCount int) {
+// startPass renews the quota, and admits waiters with it. Unless queueDelay is 0, it refuses those that have waited too long.
+func (c *Controller) startPass(quota int, backlog *backlogTracker, queueDelay time.Duration, isSaturated bool) (leftOverCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	backlogCutoff, expiryCutoff := time.Time{}, now.Add(-burstTimeout)
-	if isSustained {
-		backlogCutoff, expiryCutoff = now.Add(-sustainedTimeout/2), now.Add(-sustainedTimeout)
-	}
-	for c.quota = quota; c.quota > 0 && c.queue.count > 0; c.quota-- {
-		c.queue.popNext(backlogCutoff).decide(nil)
-	}
+	c.quota = quota - c.queue.admitWaiters(quota, backlog.isSustained)
 	leftOverCount = c.queue.count
-	for count := 0; mayRefuse && count < quota*refusalsPerAdmission; count++ {
-		expired := c.queue.popExpired(expiryCutoff)
-		if expired == nil {
-			break
-		}
-		expired.decide(errOverloaded)
+	backlog.recordPass(&c.queue, isSaturated)
+	if queueDelay > 0 {
+		c.queue.refuseWaiters(quota*refusalsPerAdmission, backlog.isSustained, errOverloaded)
 	}
 	return leftOverCount
 }
@@ -158,11 +148,7 @@ func (c *Controller) Wait(ctx context.Context, ticket *Ticket) error {
 	if w == nil {
 		return nil
 	}
-	if !w.decided.WaitOrCancel(ctx, nil, eventloop.NoTimeout) {
-		return context.Cause(ctx)
-	}
-	ticket.totalWait = time.Since(w.arrival)
-	return w.refusal
+	return ticket.waitForDecision(ctx, w)
 }
 
 // addWaiter returns nil if the transaction may start at once.
@@ -179,7 +165,7 @@ func (c *Controller) addWaiter(ticket *Ticket) *waiter {
 	case c.waiterAdded <- struct{}{}:
 	default:
 	}
-	return c.queue.push(ticket.Class, time.Now().Add(-ticket.totalWait))
+	return c.queue.push(ticket.Class, time.Now().Add(-ticket.totalWait), nil)
 }
 
 // CountWaiters returns the number of transactions that wait for admission.

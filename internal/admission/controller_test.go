@@ -159,14 +159,16 @@ func TestNodeWithSpareProcessorsAdmitsMoreThanTheBaseQuota(t *testing.T) {
 }
 
 func TestQuotaIsBoundedAndShrinksOnlyAfterConsecutiveLatePasses(t *testing.T) {
-	const latePass = toleratedPeerDelay + 1
-	sizer := newQuotaSizer(&Resource{ToleratedDelay: toleratedPeerDelay})
+	const latePass = toleratedLocalDelay + 1
+	sizer := newQuotaSizer(&Resource{ToleratedDelay: toleratedLocalDelay})
 	for _, phase := range []struct {
 		passes        []time.Duration
 		hasBacklog    bool
 		expectedScale int
 	}{
 		{[]time.Duration{passDuration}, false, 1},
+		{[]time.Duration{passDuration}, true, maxScale},
+		{[]time.Duration{latePass}, true, 1},
 		{[]time.Duration{passDuration, latePass, time.Second, latePass}, true, maxScale},
 		{[]time.Duration{latePass}, true, 1},
 	} {
@@ -181,12 +183,10 @@ func TestQuotaIsBoundedAndShrinksOnlyAfterConsecutiveLatePasses(t *testing.T) {
 
 func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
-		n.offerLoad(250, [classCount]float64{Read: 1.5})()
 		for range 20 {
 			n.offerLoad(1, [classCount]float64{Read: 6})()
 			time.Sleep(2 * overloadWindow)
 		}
-		time.Sleep(2 * recoveryTime)
 		burst := [classCount]float64{Read: 10}
 		reads := n.offerLoad(1, burst)()[Read]
 		if reads.refusedCount == 0 || reads.maxWait > 2*sustainedTimeout {
@@ -216,14 +216,28 @@ func TestWaitEndsWithItsContext(t *testing.T) {
 	})
 }
 
-func TestRefusalsPerPassAreBounded(t *testing.T) {
-	controller := NewController()
-	for range 10 * getBaseQuota() {
-		controller.queue.push(Read, time.Now().Add(-time.Minute))
-	}
-	controller.startPass(getBaseQuota(), true, true)
-	if count, expected := controller.CountWaiters(), (9-refusalsPerAdmission)*getBaseQuota(); count != expected {
-		t.Errorf("%d waiters remain, expected %d", count, expected)
+func TestEarlyRefusalsPerPassAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, backlog := NewController(), &backlogTracker{isSustained: true}
+		for range 10 * getBaseQuota() {
+			controller.queue.push(Read, time.Now().Add(-maxSustainedTimeout), nil)
+		}
+		for _, expected := range []int{(9 - refusalsPerAdmission) * getBaseQuota(), 0} {
+			if controller.startPass(getBaseQuota(), backlog, passDuration, true); controller.CountWaiters() != expected {
+				t.Errorf("%d waiters remain, expected %d", controller.CountWaiters(), expected)
+			}
+			time.Sleep(passDuration)
+		}
+	})
+}
+
+func TestSuddenExcessIsRefusedWithinTheBurstTimeout(t *testing.T) {
+	for _, load := range []float64{2, 4} {
+		runOnOverloadedNode(t, func(t *testing.T, n *node) {
+			if reads := n.offerLoad(100, [classCount]float64{Read: load})()[Read]; reads.refusedCount == 0 || reads.maxWait > burstTimeout {
+				t.Errorf("at %g times the capacity: %+v", load, reads)
+			}
+		})
 	}
 }
 

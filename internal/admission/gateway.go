@@ -2,7 +2,7 @@ package admission
 
 import (
 	"context"
-	"slices"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,176 +12,165 @@ import (
 )
 
 const (
-	// These are the values of Resource.ToleratedDelay. A peer's is lower, since its utilization is unknown.
+	// toleratedLocalDelay is the Resource.ToleratedDelay of a gateway's own processors.
 	toleratedLocalDelay = 50 * time.Millisecond
-	toleratedPeerDelay  = 25 * time.Millisecond
+	// A transaction is refused only during its first maxRefusableRequestCount requests, so a refusal wastes little work.
+	maxRefusableRequestCount = 32
 )
 
 // GatewayConfig holds the measurements of a Gateway.
 type GatewayConfig struct {
+	// HasManySessions reports whether there are enough clients for a long queue. Nothing is limited otherwise.
+	HasManySessions func() bool
 	// MeasureQueueDelay is that of this node's Resource.
 	MeasureQueueDelay func() time.Duration
 	// MeasureBusyTime, unless nil, returns this node's cumulative time without a spare processor.
 	MeasureBusyTime func() time.Duration
-	// ListBackloggedPeers returns the nearby nodes that have enough requests of this one for a queue, the busiest first.
-	ListBackloggedPeers func() []clusterid.NodeID
-	// MeasurePeerQueueDelay is Resource.MeasureQueueDelay for one of them.
-	MeasurePeerQueueDelay func(clusterid.NodeID) time.Duration
-	// IsLeader reports whether a node leads a group of this region.
-	IsLeader func(clusterid.NodeID) bool
+	// ProbeNode calls report with the time for which a request queues at a node, unless that does not answer. It does not block.
+	ProbeNode func(node clusterid.NodeID, report func(time.Duration))
 }
 
-// Gateway admits the transactions of one node. Each waits for this node's processors, and for those of an overloaded
-// peer only if it needs that peer. It is safe for concurrent use.
+// Gateway admits the transactions of one node. Each waits for this node's processors, and for an overloaded
+// Destination only if it needs that. It is safe for concurrent use.
 type Gateway struct {
 	// Local is the controller of this node's processors.
 	Local *Controller
-	// peers lists the overloaded peers. It is replaced under mutex.
-	peers atomic.Pointer[[]*peer]
-	mutex sync.Mutex
-}
-
-type peer struct {
-	*Controller
-	node     clusterid.NodeID
-	isLeader atomic.Bool
+	// isEnabled is the latest result of GatewayConfig.HasManySessions.
+	isEnabled atomic.Bool
+	// hasLimitedDestination spares the transactions of a healthy cluster the search for their destinations.
+	hasLimitedDestination atomic.Bool
+	// destinations is replaced under mutex.
+	destinations atomic.Pointer[map[DestinationID]*Destination]
+	mutex        sync.Mutex
 }
 
 // NewGateway returns a gateway that admits everything until Run detects an overload.
 func NewGateway() *Gateway {
 	g := &Gateway{Local: NewController()}
-	g.peers.Store(new([]*peer))
+	g.destinations.Store(&map[DestinationID]*Destination{})
 	return g
 }
 
-// Run probes this node and its backlogged peers until ctx ends.
+// Run measures this node and the destinations of its calls until ctx ends.
 func (g *Gateway) Run(ctx context.Context, config GatewayConfig) {
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	probes.Go(func() { g.probeLocalNode(ctx, &config) })
-	var probedNodes sync.Map
-	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
-		for _, p := range *g.peers.Load() {
-			p.isLeader.Store(config.IsLeader(p.node))
-		}
-		for _, node := range config.ListBackloggedPeers() {
-			if _, isProbed := probedNodes.LoadOrStore(node, nil); !isProbed {
-				probes.Go(func() {
-					defer probedNodes.Delete(node)
-					g.probePeer(ctx, &config, node)
-				})
-			}
-		}
-	}
-}
-
-// probeLocalNode returns when ctx ends. While this node has no spare processor, its passes also wait for
-// the busiest peer. A longer queue there would gain little, would hide this node's backlog, and would delay refusals.
-func (g *Gateway) probeLocalNode(ctx context.Context, config *GatewayConfig) {
-	isSaturated := newSaturationCheck(config.MeasureBusyTime)
-	measureQueueDelay := func() time.Duration {
-		delay := config.MeasureQueueDelay()
-		if delay > 0 && isSaturated() {
-			if peers := config.ListBackloggedPeers(); len(peers) > 0 {
-				delay += config.MeasurePeerQueueDelay(peers[0])
-			}
-		}
-		return delay
-	}
-	g.Local.Run(ctx, Resource{MeasureQueueDelay: measureQueueDelay, ToleratedDelay: toleratedLocalDelay, IsSaturated: isSaturated})
-}
-
-// probePeer returns once node is not overloaded.
-func (g *Gateway) probePeer(ctx context.Context, config *GatewayConfig, node clusterid.NodeID) {
-	resource := &Resource{ToleratedDelay: toleratedPeerDelay, MeasureQueueDelay: func() time.Duration {
-		config.MeasureQueueDelay() // The transactions that have just been admitted send their requests first.
-		return config.MeasurePeerQueueDelay(node)
-	}}
-	if !resource.detectOverload(ctx) {
-		return
-	}
-	overloaded := &peer{Controller: NewController(), node: node}
-	overloaded.gateway = g.Local
-	overloaded.isLeader.Store(config.IsLeader(node))
-	g.editPeers(func(peers []*peer) []*peer { return append(peers, overloaded) })
-	overloaded.runOverload(ctx, resource)
-	g.editPeers(func(peers []*peer) []*peer {
-		return slices.DeleteFunc(peers, func(p *peer) bool { return p == overloaded })
+	var localProbe sync.WaitGroup
+	defer localProbe.Wait()
+	localProbe.Go(func() {
+		g.Local.Run(ctx, Resource{
+			ToleratedDelay: toleratedLocalDelay, IsSaturated: newSaturationCheck(config.MeasureBusyTime),
+			MeasureQueueDelay: func() time.Duration {
+				if !config.HasManySessions() {
+					return 0
+				}
+				return config.MeasureQueueDelay()
+			},
+		})
 	})
+	for interval := overloadWindow; ctxtime.WaitForTick(ctx, interval) == nil; {
+		if interval = overloadWindow; g.runTick(&config) {
+			interval = tickInterval
+		}
+	}
 }
 
-func (g *Gateway) editPeers(edit func([]*peer) []*peer) {
+// runTick reports whether any destination can have a limit.
+func (g *Gateway) runTick(config *GatewayConfig) bool {
+	g.isEnabled.Store(config.HasManySessions())
+	load, hasLimit := g.Local.getLoad(), false
+	for _, d := range *g.destinations.Load() {
+		if node := d.runTick(load); node != 0 {
+			config.ProbeNode(node, d.recordProbe)
+		}
+		hasLimit = hasLimit || d.isLimited.Load()
+	}
+	g.hasLimitedDestination.Store(hasLimit)
+	return hasLimit || g.isEnabled.Load()
+}
+
+// GetDestination returns the destination with id.
+func (g *Gateway) GetDestination(id DestinationID) *Destination {
+	if d := g.findDestination(id); d != nil {
+		return d
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.peers.Store(new(edit(slices.Clone(*g.peers.Load()))))
-}
-
-func (g *Gateway) findPeer(node clusterid.NodeID) *peer {
-	for _, p := range *g.peers.Load() {
-		if p.node == node {
-			return p
-		}
+	if g.findDestination(id) == nil {
+		extended := maps.Clone(*g.destinations.Load())
+		extended[id] = new(Destination)
+		g.destinations.Store(&extended)
 	}
-	return nil
+	return g.findDestination(id)
 }
 
-// Admit returns once a transaction of class may start, or fails like Controller.Wait. A block waits for every
-// overloaded leader, since its later statements are unknown and are never refused. Any other transaction must present
-// the ticket before its first request to a regional group.
+func (g *Gateway) findDestination(id DestinationID) *Destination { return (*g.destinations.Load())[id] }
+
+// Admit returns once a transaction of class may start, or fails like Controller.Wait. The transaction must present the
+// ticket before each request.
 func (g *Gateway) Admit(ctx context.Context, class Class) (Ticket, error) {
-	peers := *g.peers.Load()
-	if len(peers) == 0 && !g.Local.isOverloaded.Load() {
-		return Ticket{}, nil
+	ticket := Ticket{Class: class}
+	if g.isEnabled.Load() {
+		ticket.gateway = g
 	}
-	ticket := Ticket{Class: class, gateway: g}
 	err := g.Local.Wait(ctx, &ticket)
-	if class != Block {
-		return ticket, err
-	}
-	for _, p := range peers {
-		if err == nil && p.isLeader.Load() {
-			err = p.Wait(ctx, &ticket)
-		}
-	}
-	return Ticket{}, err
+	return ticket, err
 }
 
 // CountWaiters returns the number of transactions that wait for admission.
 func (g *Gateway) CountWaiters() int {
 	count := g.Local.CountWaiters()
-	for _, p := range *g.peers.Load() {
-		count += p.CountWaiters()
+	for _, d := range *g.destinations.Load() {
+		count += d.countWaiters()
 	}
 	return count
 }
 
-// Ticket is the state of one transaction's admission. The zero value needs no further admission.
+// Ticket is the state of one transaction's admission. The zero value is exempt.
 type Ticket struct {
 	Class   Class
 	gateway *Gateway
 	// totalWait counts against the timeout of each further wait.
-	totalWait time.Duration
+	totalWait    time.Duration
+	requestCount int
+	// admittedBy lists the destinations that the transaction has waited for. It waits for no further ones.
+	admittedBy [4]*Destination
 }
 
-// IsPending reports whether the transaction has yet to be admitted for the peers that it needs.
-func (t *Ticket) IsPending() bool { return t.gateway != nil }
+// GetGateway returns the gateway that must count the transaction's calls, or nil.
+func (t *Ticket) GetGateway() *Gateway { return t.gateway }
 
-// PrefersPeer reports whether a request should go to alternative instead of node, because only node has a standing
-// queue. The ticket must be pending.
-func (t *Ticket) PrefersPeer(alternative, node clusterid.NodeID) bool {
-	return t.gateway.hasStandingQueue(node) && !t.gateway.hasStandingQueue(alternative)
+// BeginRequest reports whether the transaction's next request must call WaitForDestination first.
+func (t *Ticket) BeginRequest() (mayWait bool) {
+	t.requestCount++
+	return t.gateway != nil && t.requestCount <= maxRefusableRequestCount && t.gateway.hasLimitedDestination.Load()
 }
 
-func (g *Gateway) hasStandingQueue(node clusterid.NodeID) bool {
-	p := g.findPeer(node)
-	return p != nil && p.hasStandingQueue.Load()
+// PrefersDestination reports whether a read should go to alternative instead of id, because only id has a standing queue.
+func (t *Ticket) PrefersDestination(alternative, id DestinationID) bool {
+	return t.gateway.hasStandingQueue(id) && !t.gateway.hasStandingQueue(alternative)
 }
 
-// WaitForPeer returns once the transaction may send requests to node, or fails like Controller.Wait. The ticket must
-// be pending.
-func (t *Ticket) WaitForPeer(ctx context.Context, node clusterid.NodeID) error {
-	if p := t.gateway.findPeer(node); p != nil {
-		return p.Wait(ctx, t)
+func (g *Gateway) hasStandingQueue(id DestinationID) bool {
+	d := g.findDestination(id)
+	return d != nil && d.hasStandingQueue.Load()
+}
+
+// WaitForDestination returns once the transaction may send requests to id, or fails like Controller.Wait. key, unless
+// nil, is a row that the request needs. A destination admits a transaction once.
+func (t *Ticket) WaitForDestination(ctx context.Context, id DestinationID, key []byte) error {
+	d := t.gateway.findDestination(id)
+	if d == nil || !d.isLimited.Load() {
+		return nil
+	}
+	for i, admitter := range t.admittedBy {
+		if admitter == d {
+			break
+		} else if admitter == nil {
+			err := d.wait(ctx, t, key)
+			if err == nil {
+				t.admittedBy[i] = d
+			}
+			return err
+		}
 	}
 	return nil
 }

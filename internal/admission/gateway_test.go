@@ -3,70 +3,52 @@ package admission_test
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"regionsql/internal/admission"
 	"regionsql/internal/admission/admissiontest"
-	"regionsql/internal/clusterid"
+	"regionsql/internal/base/pgerror"
 )
 
-func TestTransactionWaitsOnlyForPeersThatItNeeds(t *testing.T) {
-	const overloadedPeer, healthyPeer clusterid.NodeID = 2, 3
-	for name, test := range map[string]struct {
-		class              admission.Class
-		neededPeer, leader clusterid.NodeID
-		isWaitExpected     bool
-	}{
-		"a read at the overloaded peer":         {admission.Read, overloadedPeer, overloadedPeer, true},
-		"a read at another peer":                {admission.Read, healthyPeer, overloadedPeer, false},
-		"a write at another peer":               {admission.Write, healthyPeer, overloadedPeer, false},
-		"a block beside an overloaded leader":   {admission.Block, healthyPeer, overloadedPeer, true},
-		"a block beside an overloaded follower": {admission.Block, healthyPeer, healthyPeer, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			gateway := admission.NewGateway()
-			admissiontest.OverloadPeers(t, gateway, []clusterid.NodeID{overloadedPeer}, []clusterid.NodeID{test.leader})
-			start := time.Now()
-			ticket, err := gateway.Admit(t.Context(), test.class)
-			if err == nil && ticket.IsPending() {
-				err = ticket.WaitForPeer(t.Context(), test.neededPeer)
-			}
-			if wait := time.Since(start); err != nil || (wait > 0) != test.isWaitExpected {
-				t.Errorf("%s waited for %v and got the error %v", name, wait, err)
-			}
-		})
+func TestTransactionWaitsOnlyForDestinationsThatItNeeds(t *testing.T) {
+	overloaded := admission.DestinationID{Group: 2}
+	for _, class := range []admission.Class{admission.Block, admission.Write, admission.Read} {
+		for needed, expectedCode := range map[admission.DestinationID]string{overloaded: "53000", {Group: 3}: "", {Node: 2}: ""} {
+			synctest.Test(t, func(t *testing.T) {
+				ticket, err := admissiontest.StartOverloadedGateway(t, overloaded).Admit(t.Context(), class)
+				if err != nil || !ticket.BeginRequest() {
+					t.Fatalf("class %d: the error %v, expected a ticket that may wait", class, err)
+				}
+				err = ticket.WaitForDestination(t.Context(), needed, nil)
+				if (err == nil) != (expectedCode == "") || err != nil && pgerror.GetCode(err) != expectedCode {
+					t.Errorf("class %d at %+v: the error %v, expected the code %q", class, needed, err, expectedCode)
+				}
+			})
+		}
 	}
 }
 
-func TestOnlyAPeerWithAStandingQueueIsAvoided(t *testing.T) {
+func TestOnlyADestinationWithAStandingQueueIsAvoided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gateway := admission.NewGateway()
-		admissiontest.OverloadPeers(t, gateway, []clusterid.NodeID{2, 3}, nil)
-		ticket, err := gateway.Admit(t.Context(), admission.Read)
-		if err != nil || !ticket.PrefersPeer(4, 2) || ticket.PrefersPeer(3, 2) || ticket.PrefersPeer(5, 4) {
+		nodes := [...]admission.DestinationID{2: {Node: 2}, 3: {Node: 3}, 4: {Node: 4}, 5: {Node: 5}}
+		ticket, err := admissiontest.StartOverloadedGateway(t, nodes[2], nodes[3]).Admit(t.Context(), admission.Read)
+		if err != nil || !ticket.PrefersDestination(nodes[4], nodes[2]) || ticket.PrefersDestination(nodes[3], nodes[2]) ||
+			ticket.PrefersDestination(nodes[5], nodes[4]) {
 			t.Errorf("error %v; expected node 4, but not node 3, to replace node 2, and no node to replace node 4", err)
 		}
 	})
 }
 
-func TestPeerWithoutQueueNeedsNoTicket(t *testing.T) {
+func TestLongTransactionIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gateway, recoveryTime := admission.NewGateway(), time.Now().Add(time.Second)
-		go gateway.Run(t.Context(), admission.GatewayConfig{
-			MeasureQueueDelay:   func() time.Duration { return 0 },
-			ListBackloggedPeers: func() []clusterid.NodeID { return []clusterid.NodeID{2} },
-			MeasurePeerQueueDelay: func(clusterid.NodeID) time.Duration {
-				delay := min(max(time.Until(recoveryTime), 0), 10*time.Millisecond)
-				time.Sleep(delay)
-				return delay
-			},
-			IsLeader: func(clusterid.NodeID) bool { return true },
-		})
-		for _, isTicketExpected := range []bool{true, false} {
-			time.Sleep(900 * time.Millisecond)
-			if ticket, err := gateway.Admit(t.Context(), admission.Read); err != nil || ticket.IsPending() != isTicketExpected {
-				t.Errorf("%v before the recovery: the ticket %+v and the error %v", time.Until(recoveryTime), ticket, err)
+		ticket, _ := admissiontest.StartOverloadedGateway(t, admission.DestinationID{Group: 2}).Admit(t.Context(), admission.Block)
+		refusableCount := 0
+		for range 100 {
+			if ticket.BeginRequest() {
+				refusableCount++
 			}
+		}
+		if refusableCount != 32 {
+			t.Errorf("%d of 100 requests may be refused, expected 32", refusableCount)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"hash/maphash"
 	"time"
 
 	"regionsql/internal/base/eventloop"
@@ -17,14 +18,34 @@ const (
 	Write
 	// Read is an implicit transaction that starts with a query.
 	Read
+	// hotRow replaces the class of a transaction whose row already has minHotRowWaiterCount waiters.
+	hotRow
 	classCount
 )
 
 // turns gives reads twice the share of writes, which cost about twice as much.
-var turns = [...]Class{Block, Read, Write, Read}
+var turns = [...]Class{Block, Read, Write, Read, hotRow}
+
+const (
+	minHotRowWaiterCount = 4
+
+	// Waiters are admitted in order and refused after burstTimeout, which lets the backlog of a stall drain. A sustained
+	// backlog will not be served, so sustainedTimeout applies to it, and its newest waiters go first.
+	burstTimeout     = 400 * time.Millisecond
+	sustainedTimeout = 50 * time.Millisecond
+
+	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals. A waiter that is not yet
+	// refused costs nothing, so further ones wait until maxSustainedTimeout.
+	refusalsPerAdmission = 1
+	maxSustainedTimeout  = 250 * time.Millisecond
+)
+
+var keySeed = maphash.MakeSeed()
 
 type waiter struct {
 	arrival time.Time
+	// keyHash is 0 for a waiter without a key.
+	keyHash uint64
 	// decided is notified once refusal is final.
 	decided *eventloop.Signal
 	refusal error
@@ -40,13 +61,54 @@ type fairQueue struct {
 	waiters   [classCount][]*waiter
 	count     int
 	turnIndex int
+	// countsByKey counts the waiters by the hash of their key.
+	countsByKey map[uint64]int
 }
 
-func (q *fairQueue) push(class Class, now time.Time) *waiter {
-	added := &waiter{arrival: now, decided: eventloop.NewSignal()}
+// push adds a waiter for key, which may be nil.
+func (q *fairQueue) push(class Class, arrival time.Time, key []byte) *waiter {
+	added := &waiter{arrival: arrival, decided: eventloop.NewSignal()}
+	if key != nil {
+		if q.countsByKey == nil {
+			q.countsByKey = map[uint64]int{}
+		}
+		added.keyHash = maphash.Bytes(keySeed, key) | 1
+		if q.countsByKey[added.keyHash]++; q.countsByKey[added.keyHash] > minHotRowWaiterCount {
+			class = hotRow
+		}
+	}
 	q.waiters[class] = append(q.waiters[class], added)
 	q.count++
 	return added
+}
+
+// admitWaiters admits up to maxCount waiters, and returns their number.
+func (q *fairQueue) admitWaiters(maxCount int, isSustained bool) (count int) {
+	var backlogCutoff time.Time
+	if isSustained {
+		backlogCutoff = time.Now().Add(-sustainedTimeout / 2)
+	}
+	for ; count < maxCount && q.count > 0; count++ {
+		q.popNext(backlogCutoff).decide(nil)
+	}
+	return count
+}
+
+// refuseWaiters refuses those that have waited too long. Up to maxEarlyCount of them have the short timeout of a sustained backlog.
+func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained bool, refusal error) {
+	for count, now := 0, time.Now(); ; count++ {
+		timeout := burstTimeout
+		if isSustained && count < maxEarlyCount {
+			timeout = sustainedTimeout
+		} else if isSustained {
+			timeout = maxSustainedTimeout
+		}
+		class, arrival := q.findOldest()
+		if q.count == 0 || now.Sub(arrival) <= timeout {
+			return
+		}
+		q.popOldest(class).decide(refusal)
+	}
 }
 
 // popNext removes the oldest waiter of the next class that has one. If that arrived before
@@ -60,31 +122,35 @@ func (q *fairQueue) popNext(backlogCutoff time.Time) *waiter {
 		case len(waiters) == 0:
 		case waiters[0].arrival.Before(backlogCutoff):
 			q.waiters[class] = waiters[:len(waiters)-1]
-			q.count--
-			return waiters[len(waiters)-1]
+			return q.uncount(waiters[len(waiters)-1])
 		default:
 			return q.popOldest(class)
 		}
 	}
 }
 
-// popExpired removes the oldest waiter of all if it arrived before cutoff, and otherwise returns nil.
-func (q *fairQueue) popExpired(cutoff time.Time) *waiter {
-	oldestClass := classCount
+// findOldest returns the class and the arrival of the oldest waiter, if there is one.
+func (q *fairQueue) findOldest() (oldestClass Class, arrival time.Time) {
 	for class, waiters := range q.waiters {
-		if len(waiters) > 0 && waiters[0].arrival.Before(cutoff) {
-			oldestClass, cutoff = Class(class), waiters[0].arrival
+		if len(waiters) > 0 && (arrival.IsZero() || waiters[0].arrival.Before(arrival)) {
+			oldestClass, arrival = Class(class), waiters[0].arrival
 		}
 	}
-	if oldestClass == classCount {
-		return nil
-	}
-	return q.popOldest(oldestClass)
+	return oldestClass, arrival
 }
 
 func (q *fairQueue) popOldest(class Class) *waiter {
 	oldest := q.waiters[class][0]
 	q.waiters[class] = q.waiters[class][1:]
+	return q.uncount(oldest)
+}
+
+func (q *fairQueue) uncount(removed *waiter) *waiter {
 	q.count--
-	return oldest
+	if removed.keyHash != 0 {
+		if q.countsByKey[removed.keyHash]--; q.countsByKey[removed.keyHash] == 0 {
+			delete(q.countsByKey, removed.keyHash)
+		}
+	}
+	return removed
 }

@@ -160,8 +160,8 @@ type StatementOptions struct {
 	IsLocalOnly bool
 	// Profile identifies the statement, and holds the locks that it has learned. Nil is one for the Session.
 	Profile *StatementProfile
-	// Admission, while it is pending, makes the first regional request wait for an overloaded replica (53000).
-	Admission admission.Ticket
+	// Admission, unless nil, makes the requests of this and all later statements wait for overloaded replicas (53000).
+	Admission *admission.Ticket
 }
 
 // InterruptedWait is the lock wait in which an attempt of a statement ended, or zero. In the next attempt it sets

@@ -273,7 +273,7 @@ func (n *instance) openSQL(self *identity, l *layers, notifications notify.Confi
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health, Dial: n.ClientNetwork.Dial, MeasureBusyTime: n.MeasureBusyTime,
-		Transport: n.transport, IsFollower: l.isFollower, IsLeader: l.isLeader,
+		Transport: n.transport, IsFollower: l.isFollower,
 		Jobs: l.jobs, Feeds: l.feeds, Notifications: notifications,
 		KeyFile:   n.openKeyFile(),
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal, ConfirmGlobalLog: l.host.ConfirmGlobalLog,

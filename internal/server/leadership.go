@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"regionsql/internal/clusterid"
-	"regionsql/internal/topology"
 )
 
 // isFollower reports whether this node leads no regional group while another node of its region probably
@@ -30,13 +29,6 @@ func (l *layers) isFollower() bool {
 		}
 	}
 	return hasOtherLeader
-}
-
-// isLeader reports whether node is taken for the leader of a group of this node's region.
-func (l *layers) isLeader(node clusterid.NodeID) bool {
-	return slices.ContainsFunc(l.host.GetTopology().ListGroups(), func(group *topology.Group) bool {
-		return group.Partition.Home == l.host.Region && l.host.Router.FindLeader(group.ID) == node
-	})
 }
 
 // checkLeader returns nil if the node should be given leader-routed clients.

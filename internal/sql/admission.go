@@ -13,8 +13,8 @@ const minOverloadSessions = 128
 
 func (e *Engine) runAdmission() {
 	e.admission.Run(e.ctx, admission.GatewayConfig{
-		MeasureQueueDelay: e.measureQueueDelay, MeasureBusyTime: e.config.MeasureBusyTime,
-		ListBackloggedPeers: e.listBackloggedPeers, MeasurePeerQueueDelay: e.measurePeerQueueDelay, IsLeader: e.config.IsLeader,
+		HasManySessions: e.hasManySessions, MeasureQueueDelay: e.measureQueueDelay, MeasureBusyTime: e.config.MeasureBusyTime,
+		ProbeNode: e.probeNode,
 	})
 }
 
@@ -24,27 +24,16 @@ func (e *Engine) hasManySessions() bool {
 
 // measureQueueDelay returns the time that a statement waits for a CPU of this node.
 func (e *Engine) measureQueueDelay() time.Duration {
-	if !e.hasManySessions() {
-		return 0
-	}
 	if e.config.Transport == nil {
 		return admission.MeasureQueueDelay(nil)
 	}
 	return admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
 }
 
-func (e *Engine) listBackloggedPeers() []clusterid.NodeID {
-	if e.config.Transport == nil || !e.hasManySessions() {
-		return nil
+func (e *Engine) probeNode(node clusterid.NodeID, report func(time.Duration)) {
+	if e.config.Transport != nil {
+		e.config.Transport.ProbeBacklog(node, report)
 	}
-	return e.config.Transport.ListBackloggedPeers()
-}
-
-func (e *Engine) measurePeerQueueDelay(node clusterid.NodeID) time.Duration {
-	if !e.hasManySessions() {
-		return 0
-	}
-	return e.config.Transport.MeasurePeerQueueDelay(e.ctx, node)
 }
 
 // admitTransaction decides on a transaction once, at its first query or DML statement. BEGIN is never

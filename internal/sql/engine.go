@@ -73,9 +73,8 @@ type Config struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
 	IsFollower func() bool
-	// MeasureBusyTime and IsLeader are those of admission.GatewayConfig. Transport requires IsLeader.
+	// MeasureBusyTime is that of admission.GatewayConfig.
 	MeasureBusyTime func() time.Duration
-	IsLeader        func(clusterid.NodeID) bool
 	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
 	Jobs *jobs.Registry
 	// Feeds, unless nil, enables logical replication and archives. Dial then connects subscriptions to their publishers.

@@ -1,41 +1,28 @@
 package transport
 
 import (
-	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"regionsql/internal/clusterid"
 )
 
-// minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
-const minBacklogCallCount = 16
-
-// ListBackloggedPeers returns the nodes that MeasurePeerQueueDelay would probe, the busiest first.
-func (t *Transport) ListBackloggedPeers() []clusterid.NodeID {
-	callCounts := map[clusterid.NodeID]int{}
-	for node, p := range *t.peers.Load() {
-		if c := p.findBusiestConnection(); c != nil {
-			callCounts[node] = c.countCalls()
-		}
+// ProbeBacklog sends node a heartbeat behind the foreground calls of the connection that has the most outstanding, and
+// calls report with how much longer than the round-trip time the reply took. Calls that wait for a lock or a disk do not
+// delay it. report must not block, and is not called if there is no direct connection or no reply. For this node it gets 0.
+func (t *Transport) ProbeBacklog(node clusterid.NodeID, report func(time.Duration)) {
+	if t.isSelf(node) {
+		report(0)
+		return
 	}
-	return slices.SortedFunc(maps.Keys(callCounts), func(a, b clusterid.NodeID) int { return callCounts[b] - callCounts[a] })
-}
-
-// MeasurePeerQueueDelay sends a nearby node a heartbeat behind the foreground calls of the connection that has
-// the most outstanding, and returns how much longer than the round-trip time the reply took. Calls that
-// wait for a lock or a disk do not delay it. It returns 0 if there are few calls or no reply.
-func (t *Transport) MeasurePeerQueueDelay(ctx context.Context, node clusterid.NodeID) time.Duration {
-	c := t.getPeer(node).findBusiestConnection()
+	c, sentAt := t.getPeer(node).findBusiestConnection(), time.Now()
 	if c == nil {
-		return 0
+		return
 	}
-	start, w := time.Now(), t.waiters.Get().(*waiter)
-	if _, err := t.waitForReply(ctx, w, c, c.sendRequest(methodHeartbeat, nil, w.complete)); err != nil {
-		return 0
-	}
-	return max(time.Since(start)-c.peer.getRoundTrip(), 0)
+	c.sendRequest(methodHeartbeat, nil, func(_ []byte, err error) {
+		if err == nil {
+			report(max(time.Since(sentAt)-c.peer.getRoundTrip(), 0))
+		}
+	})
 }
 
 // ProbeQueueDelay calls report with how much longer than the round-trip time a probe of node took, unless that
@@ -51,8 +38,8 @@ func (t *Transport) ProbeQueueDelay(node clusterid.NodeID, report func(time.Dura
 }
 
 func (p *peer) findBusiestConnection() (busiest *connection) {
-	maxCallCount := minBacklogCallCount - 1
-	for stripe := 0; stripe < stripeCount && !p.isDistant(); stripe++ {
+	maxCallCount := -1
+	for stripe := range stripeCount {
 		if c := p.connections[Foreground][stripe].Load(); c != nil && c.established.Load() {
 			if count := c.countCalls(); count > maxCallCount {
 				busiest, maxCallCount = c, count

@@ -5,6 +5,7 @@
 # one-node          1      16
 # three-nodes       3      6
 # nine-nodes        9      9
+# three-regions     9      18
 # five-regions      15     15
 #
 # The suffix -zones, as in nine-nodes-zones, adds TLS and a round trip of 1 ms between the zones of each region.
@@ -55,6 +56,7 @@ start_cluster() {
     one-node) nodes_per_region=1 && assign_cores 16 ;;
     three-nodes) assign_cores 6 ;;
     nine-nodes) nodes_per_region=9 && assign_cores 9 ;;
+    three-regions) region_count=3 && assign_cores 18 ;;
     five-regions) region_count=5 && assign_cores 15 ;;
     *) echo "unknown SETUP '$2'; ${BASH_SOURCE[0]} lists them" >&2 && exit 2 ;;
   esac

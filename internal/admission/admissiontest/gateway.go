@@ -2,42 +2,35 @@
 package admissiontest
 
 import (
-	"context"
-	"slices"
 	"testing"
 	"time"
 
 	"regionsql/internal/admission"
-	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
 )
 
-// PassDuration is the queue delay of an overloaded peer.
-const PassDuration = time.Second
-
-// OverloadPeers runs gateway until the test ends, and returns early in a pass. peers then have standing queues,
-// and their quotas are used up. leaders lists the nodes that lead a group.
-func OverloadPeers(t testing.TB, gateway *admission.Gateway, peers, leaders []clusterid.NodeID) {
-	ctx := t.Context()
-	go gateway.Run(ctx, admission.GatewayConfig{
-		MeasureQueueDelay:   func() time.Duration { return 0 },
-		ListBackloggedPeers: func() []clusterid.NodeID { return peers },
-		MeasurePeerQueueDelay: func(clusterid.NodeID) time.Duration {
-			_ = ctxtime.Sleep(ctx, PassDuration)
-			return PassDuration
-		},
-		IsLeader: func(node clusterid.NodeID) bool { return slices.Contains(leaders, node) },
+// StartGateway returns a gateway that runs until the test ends. Its own processors are idle, and each probe of a node
+// finds queueDelay.
+func StartGateway(t testing.TB, queueDelay time.Duration) *admission.Gateway {
+	gateway := admission.NewGateway()
+	go gateway.Run(t.Context(), admission.GatewayConfig{
+		HasManySessions:   func() bool { return true },
+		MeasureQueueDelay: func() time.Duration { return 0 },
+		ProbeNode:         func(_ clusterid.NodeID, report func(time.Duration)) { report(queueDelay) },
 	})
-	// Detection takes three probes and a standing queue four passes. An interval of 100 ms precedes each of those five steps.
-	time.Sleep(7*PassDuration + 550*time.Millisecond)
-	cancelled, cancel := context.WithCancel(ctx)
-	cancel()
-	ticket, err := gateway.Admit(ctx, admission.Read)
-	if err != nil || !ticket.IsPending() {
-		t.Fatalf("Admit returned the ticket %+v and the error %v, expected a pending ticket", ticket, err)
-	}
-	for _, peer := range peers {
-		for ticket.WaitForPeer(cancelled, peer) == nil {
+	time.Sleep(time.Second)
+	return gateway
+}
+
+// StartOverloadedGateway returns a gateway at which destinations have standing queues and full windows. No call there
+// ever ends, so they refuse every transaction.
+func StartOverloadedGateway(t testing.TB, destinations ...admission.DestinationID) *admission.Gateway {
+	gateway := StartGateway(t, time.Second)
+	for _, id := range destinations {
+		for range 10_000 {
+			gateway.GetDestination(id).BeginCall(1)
 		}
 	}
+	time.Sleep(time.Second)
+	return gateway
 }

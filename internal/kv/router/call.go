@@ -3,6 +3,7 @@ package router
 import (
 	"sync/atomic"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/clusterid"
@@ -34,6 +35,8 @@ type Call struct {
 
 	node       clusterid.NodeID
 	isInFlight bool
+	// destination, unless nil, counts the call.
+	destination *admission.Destination
 	// path is that of the latest attempt that left this node.
 	path transport.Path
 	// slot belongs to the latest attempt. An abandoned attempt keeps its own.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
@@ -37,6 +38,9 @@ type Session struct {
 	router      *Router
 	transaction Transaction
 	responded   *eventloop.Signal `prefetch:"follow"`
+	// admission, unless nil, counts the calls. countedAt is when it began to count those of the running RunCalls, or zero.
+	admission *admission.Gateway
+	countedAt time.Time
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
@@ -112,6 +116,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 	if options.WaitsForLocks {
 		s.beginLockRequest()
 	}
+	defer s.endCountedCalls(calls)
 	var initialWait time.Duration
 	for attempt := 0; ; attempt++ {
 		s.deadline.expireWaits()
@@ -126,6 +131,9 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			return nil
 		}
 		startedAt := time.Now()
+		if attempt == 0 && s.admission != nil {
+			s.beginCountedCalls(calls, startedAt)
+		}
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
 		}

@@ -8,47 +8,76 @@ import (
 	"regionsql/internal/kvkey"
 )
 
-// The first regional requests of a transaction show which peers it needs. It waits for those that are overloaded, before
-// it has sent anything or taken any lock.
+// A transaction waits for an overloaded destination before its first request to that. It has sent no prepare by then,
+// so a refusal commits nothing.
 
 // admitReads precedes the calls of a read batch, whose replicas have been picked.
-func (t *transaction) admitReads(ctx context.Context, calls []*call) error {
-	ticket := t.statement.Admission
-	if !ticket.IsPending() {
+func (t *transaction) admitReads(ctx context.Context, calls []*readCall) error {
+	ticket := &t.admission
+	if !t.mayWaitForAdmission() {
 		return nil
 	}
 	for _, c := range calls {
 		if c.Home == clusterid.GlobalHome {
 			continue
 		}
-		t.statement.Admission = admission.Ticket{}
-		node := t.gateway.router.FindLeader(c.Group)
-		if c.Follower != 0 && ticket.PrefersPeer(node, c.Follower) {
+		leader := admission.DestinationID{Group: c.Group}
+		if c.Follower != 0 && ticket.PrefersDestination(leader, c.GetDestination()) {
 			c.Follower = 0
+		} else if nearby := c.Nearby; c.Follower == 0 && nearby != nil && len(nearby.Nodes) > 1 &&
+			ticket.PrefersDestination(admission.DestinationID{Node: nearby.Nodes[1]}, c.GetDestination()) {
+			nearby.Nodes[0], nearby.Nodes[1] = nearby.Nodes[1], nearby.Nodes[0]
 		}
-		switch {
-		case ticket.Class == admission.Write: // It needs the leader, wherever it reads.
-		case c.Follower != 0:
-			node = c.Follower
-		case c.Nearby != nil:
-			if nodes := c.Nearby.Nodes; len(nodes) > 1 && ticket.PrefersPeer(nodes[1], nodes[0]) {
-				nodes[0], nodes[1] = nodes[1], nodes[0]
-			}
-			node = c.Nearby.Nodes[0]
+		destination := c.GetDestination()
+		isServedHere := c.IsLocalOnly || destination == leader && t.gateway.router.FindLeader(c.Group) == t.gateway.host.Node
+		if isServedHere && !c.read.TakesLocks() {
+			continue
 		}
-		if err := ticket.WaitForPeer(ctx, node); err != nil {
+		var key []byte
+		if len(c.read.Keys) > 0 {
+			key = c.read.Keys[0]
+		} else if len(c.read.Cursors) > 0 {
+			key = c.read.Cursors[0].Span.Start
+		}
+		if err := ticket.WaitForDestination(ctx, destination, key); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// mayWaitForAdmission precedes each request.
+func (t *transaction) mayWaitForAdmission() bool {
+	return t.admission.BeginRequest() && !t.isCommitting && !t.isBulk()
+}
+
 // admitWrite precedes a request that writes key.
 func (t *transaction) admitWrite(ctx context.Context, key []byte) error {
-	if !t.statement.Admission.IsPending() || kvkey.GetPartition(key).Home == clusterid.GlobalHome {
+	if !t.mayWaitForAdmission() {
 		return nil
 	}
-	ticket, router := t.statement.Admission, t.gateway.router
-	t.statement.Admission = admission.Ticket{}
-	return ticket.WaitForPeer(ctx, router.FindLeader(router.RouteKey(key)))
+	return t.waitForLeader(ctx, key)
+}
+
+func (t *transaction) waitForLeader(ctx context.Context, key []byte) error {
+	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: t.gateway.router.RouteKey(key)}, key)
+}
+
+// admitCommit precedes the first prepare.
+func (t *transaction) admitCommit(ctx context.Context) error {
+	if !t.mayWaitForAdmission() {
+		return nil
+	}
+	isGlobal := t.isGlobalTxn()
+	for _, write := range t.writes.entries[:min(len(t.writes.entries), maxRetainedEntries)] {
+		if kvkey.GetPartition(write.Key).Home == clusterid.GlobalHome {
+			isGlobal = true
+		} else if err := t.waitForLeader(ctx, write.Key); err != nil {
+			return err
+		}
+	}
+	if !isGlobal {
+		return nil
+	}
+	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: clusterid.GlobalGroup}, nil)
 }

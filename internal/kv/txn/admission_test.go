@@ -1,40 +1,86 @@
 package txn_test
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"regionsql/internal/admission"
 	"regionsql/internal/admission/admissiontest"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/kv"
 	"regionsql/internal/kvrow"
 )
 
-func TestFirstRegionalRequestWaitsForItsOverloadedPeer(t *testing.T) {
-	const leaderOfA, leaderOfB clusterid.NodeID = 1, 2
+func (c *testCluster) beginAdmitted(node clusterid.NodeID, gateway *admission.Gateway) *client {
+	ticket, err := gateway.Admit(c.Context(), admission.Block)
+	c.expectCode(err, "")
+	client := c.begin(node)
+	client.options.Admission = &ticket
+	return client
+}
+
+func TestFirstRequestToAnOverloadedGroupIsRefused(t *testing.T) {
+	const westGateway clusterid.NodeID = 5
+	reserve := func(c *client) error { _, err := c.tryReserve(leasedKey, 1); return err }
 	for name, test := range map[string]struct {
-		class admission.Class
-		run   func(*client)
+		node clusterid.NodeID
+		run  func(*client) error
 	}{
-		"read":         {admission.Read, func(c *client) { c.get(leasedKey) }},
-		"locking read": {admission.Write, func(c *client) { c.put(leasedKey, 2) }},
-		"reservation":  {admission.Write, func(c *client) { c.reserve(leasedKey, 1) }},
-		"commit": {admission.Write, func(c *client) {
+		"read":                            {follower, func(c *client) error { _, err := c.tryGet(leasedKey, kv.ReadOptions{}); return err }},
+		"locking read":                    {follower, func(c *client) error { return c.tryPut(leasedKey, 2) }},
+		"reservation":                     {follower, reserve},
+		"reservation from another region": {westGateway, reserve},
+		"later statement": {westGateway, func(c *client) error {
+			return reserve(c.put(newKey(partitionW, "order"), 1))
+		}},
+		"commit": {follower, func(c *client) error {
 			c.cluster.expectCode(c.runStatement(func() error { return c.Put(leasedKey, newRow(2), kvrow.AllColumns) }), "")
-			c.commit()
+			return c.tryCommit()
 		}},
 	} {
-		for _, overloaded := range []clusterid.NodeID{leaderOfA, leaderOfB} {
-			runFollowerCluster(t, func(c *testCluster) {
-				gateway, peers := admission.NewGateway(), []clusterid.NodeID{overloaded}
-				admissiontest.OverloadPeers(c, gateway, peers, peers)
-				client := c.begin(follower)
-				defer client.Rollback()
-				var err error
-				client.options.Admission, err = gateway.Admit(c.Context(), test.class)
-				c.expectCode(err, "")
-				hasWaited := measureDuration(func() { test.run(client) }) > admissiontest.PassDuration/2
-				expectEqual(c, name+" has waited", hasWaited, overloaded == leaderOfA)
+		for overloaded, expectedCode := range map[clusterid.GroupID]string{groupA: "53000", groupB: ""} {
+			t.Run(name, func(t *testing.T) {
+				runFollowerCluster(t, func(c *testCluster) {
+					client := c.beginAdmitted(test.node, admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: overloaded}))
+					c.expectCode(test.run(client), expectedCode)
+					if client.Rollback(); expectedCode != "" {
+						expectEqual(c, "value after the refusal", c.read(1, leasedKey), 1)
+					}
+				})
 			})
 		}
+	}
+}
+
+func TestGlobalCommitIsRefusedBeforeItsPrepares(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		gateway := admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: clusterid.GlobalGroup})
+		buyer := c.beginAdmitted(5, gateway)
+		buyer.reserve(leasedKey, 1)
+		c.expectCode(buyer.tryCommit(), "53000")
+		expectEqual(c, "value after the refusal", c.read(1, leasedKey), 1)
+		c.beginAdmitted(follower, gateway).put(leasedKey, 2).commit()
+	})
+}
+
+func TestCallsThatWaitForLocksFillAWindowOnlyAtABackloggedLeader(t *testing.T) {
+	for queueDelay, expectedCode := range map[time.Duration]string{0: "", time.Second: "53000"} {
+		runFollowerCluster(t, func(c *testCluster) {
+			gateway, holder := admissiontest.StartGateway(c, queueDelay), c.begin(1).put(leasedKey, 2)
+			var waiters sync.WaitGroup
+			for range 200 {
+				waiter := c.beginAdmitted(follower, gateway)
+				waiters.Go(func() { waiter.put(leasedKey, 3).Rollback() })
+			}
+			time.Sleep(time.Second)
+			otherKey := newKey(partitionA, "other")
+			newcomer := c.beginAdmitted(follower, gateway)
+			c.expectCode(newcomer.tryPut(otherKey, 1), expectedCode)
+			newcomer.Rollback()
+			holder.Rollback()
+			waiters.Wait()
+			c.beginAdmitted(follower, gateway).put(otherKey, 1).commit()
+		})
 	}
 }

@@ -32,10 +32,8 @@ func (t *transaction) Commit(ctx context.Context) error {
 		t.Rollback()
 		return t.AwaitDurableReads(ctx)
 	}
-	if len(t.writes.entries) > 0 {
-		if err := t.admitWrite(ctx, t.writes.entries[0].Key); err != nil {
-			return err
-		}
+	if err := t.admitCommit(ctx); err != nil {
+		return err
 	}
 	stagedWrites, err := t.prepareToCommit(ctx)
 	if err != nil {

@@ -71,8 +71,9 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 	}
 	initialOptions := *options // A continued statement must not repeat the requirements.
 	initialOptions.Snapshot, initialOptions.Locks = t.chooseSnapshot(start, isFirst), start.Locks
-	initialOptions.Admission, t.Admission = t.Admission, admission.Ticket{}
+	initialOptions.Admission = &t.Admission
 	t.ContinueStatement(initialOptions)
+	t.Admission = admission.Ticket{}
 	c.MayForward = isFirst && start.Txn.Forwardable && !t.settings.IsLocalOnly
 	err := t.Schema.loadCatalog(start.Staleness, isFirst && t.importedSnapshot == 0)
 	t.isSnapshotOutdated = t.isSnapshotOutdated && err != nil

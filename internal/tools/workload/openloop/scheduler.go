@@ -29,6 +29,8 @@ type Stream struct {
 	Rate float64
 	// HasBursts concentrates the arrivals in periodic bursts, at the same mean rate.
 	HasBursts bool
+	// GetFactor, if set, multiplies Rate at each offset, instead of HasBursts. It is positive.
+	GetFactor func(offset time.Duration) float64
 	// Start is the offset at which arrivals begin.
 	Start time.Duration
 	// Seed determines the arrival times and the seeds passed to Run.
@@ -156,6 +158,8 @@ func (g *generator) advance() {
 func (s *Stream) getRateAt(offset time.Duration) float64 {
 	const burstFraction = float64(burstDuration) / float64(burstPeriod)
 	switch {
+	case s.GetFactor != nil:
+		return s.Rate * s.GetFactor(offset)
 	case !s.HasBursts:
 		return s.Rate
 	case offset%burstPeriod < burstDuration:

@@ -67,6 +67,8 @@ type Row struct {
 	IsObjectiveMet bool         `json:"objective_met"`
 	// Timeline has one summary for each TimelineInterval, by scheduled start.
 	Timeline []Summary `json:"timeline"`
+	// CompletionCounts counts the successes in each TimelineInterval, by their end.
+	CompletionCounts []int `json:"completion_counts"`
 }
 
 // Event marks an instant of the run, such as a fault.

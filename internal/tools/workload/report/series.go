@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type Series struct {
 	mutex     sync.Mutex
 	total     distribution
 	intervals []distribution
+	// completionCounts is Row.CompletionCounts.
+	completionCounts []int
 }
 
 // Record adds a successful operation that was scheduled at offset from the start of the measurement.
@@ -39,6 +42,11 @@ func (s *Series) Record(offset, latency time.Duration) {
 	defer s.mutex.Unlock()
 	s.total.record(latency, totalDigits)
 	s.getIntervalLocked(offset).record(latency, timelineDigits)
+	index := int((offset + max(latency, 0)) / TimelineInterval)
+	for len(s.completionCounts) <= index {
+		s.completionCounts = append(s.completionCounts, 0)
+	}
+	s.completionCounts[index]++
 	if s.Objective.P99 > 0 && latency > s.Objective.P99 {
 		s.total.slowCount++
 		s.getIntervalLocked(offset).slowCount++
@@ -78,7 +86,7 @@ func (s *Series) Summarize() Row {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	row := Row{
-		Region: s.Region, Operation: s.Operation, Summary: s.total.summarize(),
+		Region: s.Region, Operation: s.Operation, Summary: s.total.summarize(), CompletionCounts: slices.Clone(s.completionCounts),
 		P50Objective: ConvertDuration(s.Objective.P50), P99Objective: ConvertDuration(s.Objective.P99),
 	}
 	row.IsObjectiveMet = (row.P50Objective == 0 || row.P50 <= row.P50Objective) && (row.P99Objective == 0 || row.P99 <= row.P99Objective)

@@ -61,6 +61,8 @@ type Config struct {
 	// ServerQueueTime is the wait in the server, per operation, for which pools of derived size get further connections.
 	ServerQueueTime time.Duration
 
+	// Overload is optional.
+	Overload *Overload
 	// FlashSale, Repricing and InjectFaults are optional. Each starts a quarter of the way into Duration.
 	FlashSale *FlashSale
 	Repricing *Repricing
@@ -110,7 +112,7 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("shape percentages %v must not be negative or add up to more than 100", c.ShapePercentages)
 		}
 	}
-	return nil
+	return c.Overload.validate(c)
 }
 
 func (c *Config) validateFor(target *client.Target) error {

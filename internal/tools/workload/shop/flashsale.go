@@ -23,6 +23,9 @@ const (
 // maxBuyerLatency is the objective for every buyer of a sale with a Shape.
 const maxBuyerLatency = 2 * time.Second
 
+// saleCartTime is the time that a buyer may spend adding to its cart and viewing it, before the pool for those grows.
+const saleCartTime = 50 * time.Millisecond
+
 // flashSalePageRate is the rate at which the home region reads the sale's product pages, per second.
 const flashSalePageRate = 200
 
@@ -117,7 +120,7 @@ type flashSaleRow struct {
 type flashSaleBuyer struct {
 	*regionDriver
 	sale                                            *flashSaleRun
-	pool                                            *client.Pool
+	pool, cartPool                                  *client.Pool
 	confirmedSeries, soldOutSeries, cancelledSeries *report.Series
 }
 
@@ -164,8 +167,17 @@ func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err 
 	if s.CancelledPercentage > 0 {
 		buyer.cancelledSeries = driver.addSeries(flashSaleCancelled, report.Objective{P99: maxBuyerLatency})
 	}
-	buyer.pool, err = driver.openPool(ctx, driver.computePoolSize(rate*objective.P99.Seconds()), statements...)
+	size := driver.computePoolSize(rate * objective.P99.Seconds())
+	if s.config.Overload != nil {
+		size = getOverloadPoolSize(rate, objective.P99)
+	}
+	if buyer.pool, err = driver.openPool(ctx, size, statements...); err == nil && s.HasFullCheckouts {
+		// The mix's pools are sized for its own rate, and its operations must not wait for the sale's.
+		size = driver.computePoolSize(rate * saleCartTime.Seconds())
+		buyer.cartPool, err = driver.openPool(ctx, size, s.design.addToCartSQL, s.design.viewCartSQL)
+	}
 	driver.addStream(rate, s.config.getEventOffset(), buyer.buy)
+	s.varyLatestStreams(SaleLoad, 1)
 	return err
 }
 
@@ -179,7 +191,7 @@ func (b *flashSaleBuyer) buy(scheduled time.Duration, random *rand.Rand) {
 	s := &session{
 		regionDriver: b.regionDriver, random: random, scheduled: scheduled, lines: []cartLine{line},
 		shape: b.sale.getShape(), ending: b.sale.drawEnding(random), cancelledSeries: b.cancelledSeries,
-		checkoutPool: b.pool, checkoutSeries: b.confirmedSeries, soldOutSeries: b.soldOutSeries,
+		cartWritePool: b.cartPool, cartReadPool: b.cartPool, checkoutPool: b.pool, checkoutSeries: b.confirmedSeries, soldOutSeries: b.soldOutSeries,
 	}
 	switch order := s.fillCartAndCheckOut(); {
 	case order == nil:
@@ -235,6 +247,7 @@ func (s *flashSaleRun) finish(ctx context.Context) error {
 	measured := fmt.Sprintf("%d confirmed, %.0f/s; %d sold out; %d of unknown outcome", confirmedCount, rate, soldOutCount, unknownCount)
 	switch unitCount := int64(s.UnitCount); {
 	case s.hasOtherWriters: // The totals are spread over several processes.
+	case s.config.Overload != nil: // Its rate varies.
 	case unitCount == 0:
 		expectedRate := s.Rate * float64(100-s.CancelledPercentage) / 100
 		description := fmt.Sprintf("95%% of %g attempts a second are confirmed", expectedRate)

@@ -96,6 +96,9 @@ func (r *run) addRegionDriver(ctx context.Context, index int) error {
 		run: r, index: index, name: r.regions[index], rate: r.config.Rate * getRegionShare(r.target, index) / float64(r.config.ShardCount),
 		streamSeeds: rand.NewPCG(r.config.Seed, ^uint64(r.config.ShardIndex*len(r.regions)+index)),
 	}
+	if d.hasShopOverload() {
+		d.rate = slices.Max(r.config.Overload.Rates)
+	}
 	r.drivers = append(r.drivers, d)
 	d.addLocalSeries()
 
@@ -106,12 +109,16 @@ func (r *run) addRegionDriver(ctx context.Context, index int) error {
 		return err
 	}
 
+	streamCount := len(r.streams)
 	d.addStream(d.rate, 0, d.runShopperSession)
 	d.addStream(d.rate*productPagesPerCheckout, 0, func(scheduled time.Duration, random *rand.Rand) {
 		d.readProductPage(d.productPage, scheduled, d.sampler.drawSKU(random, scheduled))
 	})
 	d.addStream(d.rate, 0, d.readCategoryPage)
 	d.addStream(d.rate, 0, d.readPeerStock)
+	if d.hasShopOverload() {
+		r.varyLatestStreams(ShopLoad, len(r.streams)-streamCount)
+	}
 	if d.isMultiRegion() {
 		d.addStream(localityProbeRate, r.config.Warmup, d.probeLocality)
 	}
@@ -119,6 +126,10 @@ func (r *run) addRegionDriver(ctx context.Context, index int) error {
 		return d.addPriceChanges(ctx)
 	}
 	return nil
+}
+
+func (d *regionDriver) hasShopOverload() bool {
+	return d.name == d.target.PrimaryRegion && d.getRateFactors(ShopLoad) != nil
 }
 
 func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
@@ -129,6 +140,14 @@ func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
 		return err
 	}
 	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
+	if d.hasShopOverload() {
+		// The connections are opened in advance, because a pool grows too slowly for a sudden overload.
+		size := getOverloadPoolSize(d.rate*OperationsPerCheckout, overloadServerTime)
+		if d.readPool, err = d.openPool(ctx, size*readsPerCheckout/OperationsPerCheckout+1, reads...); err == nil {
+			d.writePool, err = d.openPool(ctx, size*writesPerCheckout/OperationsPerCheckout+1, writes...)
+		}
+		return err
+	}
 	delay := d.config.ServerQueueTime + d.getExportRoundTrip()
 	size := d.computePoolSize(d.rate * readsPerCheckout * (localReadObjective.P99/2 + delay).Seconds())
 	if d.readPool, err = d.openGrowingPool(ctx, cmp.Or(d.config.ReadConnectionCount, size), d.computeRateGrowth(readsPerCheckout), reads); err != nil {

@@ -1,0 +1,114 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/eventloop"
+	"regionsql/internal/clusterid"
+)
+
+// DestinationID names a group's leader, whichever node that is, or else the other replicas of a node. One field is set.
+type DestinationID struct {
+	Group clusterid.GroupID
+	Node  clusterid.NodeID
+}
+
+// Destination bounds the calls that a gateway has under way at one DestinationID, by delaying the transactions that
+// have not been admitted for it. It is safe for concurrent use.
+type Destination struct {
+	// isLimited is set under mutex while window has a limit. There are no waiters otherwise.
+	isLimited, hasStandingQueue atomic.Bool
+
+	mutex sync.Mutex
+	// node has received the latest call.
+	node      clusterid.NodeID
+	callCount int
+	window    window
+	queue     fairQueue
+	backlog   backlogTracker
+	// admissionCount counts the admitted waiters since the last tick.
+	admissionCount int
+}
+
+// BeginCall counts a call that has been sent to node. EndCall must follow.
+func (d *Destination) BeginCall(node clusterid.NodeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.node = node
+	d.callCount++
+}
+
+// EndCall passes the call's part of the window on.
+func (d *Destination) EndCall(result CallResult) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.callCount--
+	d.window.recordCall(result)
+	if d.queue.count > 0 {
+		// An admitted transaction may send its call later, so the free part of the window is not a reservation.
+		d.admitWaitersLocked(min(d.window.limit-d.callCount, maxAdmissionsPerCall))
+	}
+}
+
+// maxAdmissionsPerCall lets a window fill although some admitted transactions send no call.
+const maxAdmissionsPerCall = 2
+
+func (d *Destination) admitWaitersLocked(maxCount int) {
+	d.admissionCount += d.queue.admitWaiters(maxCount, d.backlog.isSustained)
+}
+
+func (d *Destination) recordProbe(queueDelay time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.window.recordQueueDelay(queueDelay)
+}
+
+// runTick updates the window, and refuses waiters. It returns the node to probe, or 0 if there are too few calls for a queue.
+func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.window.endTick(load.queueDelay, d.callCount, d.queue.count > 0)
+	d.isLimited.Store(d.window.limit > 0)
+	d.hasStandingQueue.Store(d.window.limit > 0 && d.window.hasStandingQueue())
+	if d.window.limit == 0 {
+		d.backlog = backlogTracker{}
+		if d.callCount < minCallLimit {
+			return 0
+		}
+		return d.node
+	}
+	d.admitWaitersLocked(d.window.limit - d.callCount)
+	d.backlog.recordPass(&d.queue, d.window.hasStandingQueue())
+	d.queue.refuseWaiters(d.admissionCount*refusalsPerAdmission, d.backlog.isSustained || load.isSustained, errDestinationOverloaded)
+	d.admissionCount = 0
+	return d.node
+}
+
+// wait is like Controller.Wait, for a request for key, which may be nil.
+func (d *Destination) wait(ctx context.Context, ticket *Ticket, key []byte) error {
+	d.mutex.Lock()
+	if d.window.limit == 0 || d.queue.count == 0 && d.callCount < d.window.limit {
+		d.mutex.Unlock()
+		return nil
+	}
+	w := d.queue.push(ticket.Class, time.Now().Add(-ticket.totalWait), key)
+	d.mutex.Unlock()
+	return ticket.waitForDecision(ctx, w)
+}
+
+func (t *Ticket) waitForDecision(ctx context.Context, w *waiter) error {
+	if !w.decided.WaitOrCancel(ctx, nil, eventloop.NoTimeout) {
+		return context.Cause(ctx)
+	}
+	t.totalWait = time.Since(w.arrival)
+	return w.refusal
+}
+
+func (d *Destination) countWaiters() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.queue.count
+}
