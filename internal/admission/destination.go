@@ -21,10 +21,10 @@ type DestinationID struct {
 type Destination struct {
 	// isLimited is set under mutex while window has a limit. There are no waiters otherwise.
 	isLimited, hasStandingQueue atomic.Bool
+	// node is the clusterid.NodeID that has received the latest call.
+	node atomic.Uint32
 
-	mutex sync.Mutex
-	// node has received the latest call.
-	node      clusterid.NodeID
+	mutex     sync.Mutex
 	callCount int
 	window    window
 	queue     fairQueue
@@ -37,9 +37,11 @@ type Destination struct {
 func (d *Destination) BeginCall(node clusterid.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.node = node
+	d.node.Store(uint32(node))
 	d.callCount++
 }
+
+func (d *Destination) getNode() clusterid.NodeID { return clusterid.NodeID(d.node.Load()) }
 
 // EndCall passes the call's part of the window on.
 func (d *Destination) EndCall(result CallResult) {
@@ -78,13 +80,13 @@ func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 		if d.callCount < minCallLimit {
 			return 0
 		}
-		return d.node
+		return d.getNode()
 	}
 	d.admitWaitersLocked(d.window.limit - d.callCount)
 	d.backlog.recordPass(&d.queue, d.window.hasStandingQueue())
 	d.queue.refuseWaiters(d.admissionCount*refusalsPerAdmission, d.backlog.isSustained || load.isSustained, errDestinationOverloaded)
 	d.admissionCount = 0
-	return d.node
+	return d.getNode()
 }
 
 // wait is like Controller.Wait, for a request for key, which may be nil.

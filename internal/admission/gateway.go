@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,12 +132,32 @@ type Ticket struct {
 	// totalWait counts against the timeout of each further wait.
 	totalWait    time.Duration
 	requestCount int
-	// admittedBy lists the destinations that the transaction has waited for. It waits for no further ones.
-	admittedBy [4]*Destination
+	// admitters lists the limited destinations that have admitted the transaction. Once it is full, no other one is asked.
+	admitters [4]*Destination
 }
 
-// GetGateway returns the gateway that must count the transaction's calls, or nil.
-func (t *Ticket) GetGateway() *Gateway { return t.gateway }
+// IsExempt reports whether the transaction neither waits for destinations nor counts in them.
+func (t *Ticket) IsExempt() bool { return t.gateway == nil }
+
+// BeginCall counts a call to id that has been sent to node, and returns the destination for its EndCall. That is the one
+// that has admitted the transaction for node, if any.
+func (t *Ticket) BeginCall(id DestinationID, node clusterid.NodeID) *Destination {
+	d := t.findAdmitter(node)
+	if d == nil {
+		d = t.gateway.GetDestination(id)
+	}
+	d.BeginCall(node)
+	return d
+}
+
+func (t *Ticket) findAdmitter(node clusterid.NodeID) *Destination {
+	for _, d := range t.admitters {
+		if d != nil && d.getNode() == node {
+			return d
+		}
+	}
+	return nil
+}
 
 // BeginRequest reports whether the transaction's next request must call WaitForDestination first.
 func (t *Ticket) BeginRequest() (mayWait bool) {
@@ -155,22 +176,16 @@ func (g *Gateway) hasStandingQueue(id DestinationID) bool {
 }
 
 // WaitForDestination returns once the transaction may send requests to id, or fails like Controller.Wait. key, unless
-// nil, is a row that the request needs. A destination admits a transaction once.
+// nil, is a row that the request needs. One admission covers all groups of a node: a refusal by the second would waste the
+// work that the node has done for the first.
 func (t *Ticket) WaitForDestination(ctx context.Context, id DestinationID, key []byte) error {
-	d := t.gateway.findDestination(id)
-	if d == nil || !d.isLimited.Load() {
+	d, index := t.gateway.findDestination(id), slices.Index(t.admitters[:], nil)
+	if d == nil || !d.isLimited.Load() || index < 0 || t.findAdmitter(d.getNode()) != nil {
 		return nil
 	}
-	for i, admitter := range t.admittedBy {
-		if admitter == d {
-			break
-		} else if admitter == nil {
-			err := d.wait(ctx, t, key)
-			if err == nil {
-				t.admittedBy[i] = d
-			}
-			return err
-		}
+	err := d.wait(ctx, t, key)
+	if err == nil {
+		t.admitters[index] = d
 	}
-	return nil
+	return err
 }

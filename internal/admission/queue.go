@@ -94,18 +94,24 @@ func (q *fairQueue) admitWaiters(maxCount int, isSustained bool) (count int) {
 	return count
 }
 
-// refuseWaiters refuses those that have waited too long. Up to maxEarlyCount of them have the short timeout of a sustained backlog.
+// refuseWaiters refuses those that have waited too long. Up to maxEarlyCount of them have the short timeout of a sustained
+// backlog. While there are waiters for hot rows, only those have it.
 func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained bool, refusal error) {
-	for count, now := 0, time.Now(); ; count++ {
-		timeout := burstTimeout
-		if isSustained && count < maxEarlyCount {
-			timeout = sustainedTimeout
-		} else if isSustained {
-			timeout = maxSustainedTimeout
-		}
+	now, hasHotRows, maxTimeout := time.Now(), len(q.waiters[hotRow]) > 0, burstTimeout
+	if isSustained {
+		maxTimeout = maxSustainedTimeout
+	} else {
+		maxEarlyCount = 0
+	}
+	for count := 0; q.count > 0; count++ {
 		class, arrival := q.findOldest()
-		if q.count == 0 || now.Sub(arrival) <= timeout {
-			return
+		if now.Sub(arrival) <= maxTimeout {
+			if hot := q.waiters[hotRow]; len(hot) > 0 {
+				class, arrival = hotRow, hot[0].arrival
+			}
+			if count >= maxEarlyCount || now.Sub(arrival) <= sustainedTimeout || hasHotRows && class != hotRow {
+				return
+			}
 		}
 		q.popOldest(class).decide(refusal)
 	}

@@ -96,8 +96,7 @@ func (m *leaderModel) runTransaction(gateway *Gateway, key []byte, result *loadR
 	}
 	wait, delay := time.Since(start), time.Duration(0)
 	if err == nil {
-		destination := gateway.GetDestination(leaderID)
-		destination.BeginCall(1)
+		destination := ticket.BeginCall(leaderID, 1)
 		delay = m.getDelay(true)
 		duration := m.roundTrip + delay + m.lockWait
 		time.Sleep(duration)

@@ -7,8 +7,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// SetAdmission makes gateway, unless nil, count the calls that follow.
-func (s *Session) SetAdmission(gateway *admission.Gateway) { s.admission = gateway }
+// SetAdmission makes ticket, unless nil, count the calls that follow.
+func (s *Session) SetAdmission(ticket *admission.Ticket) { s.admission = ticket }
 
 // GetDestination returns where the next attempt of c goes. Only its Group is set if that is the leader.
 func (c *Call) GetDestination() admission.DestinationID {
@@ -38,8 +38,7 @@ func (s *Session) beginCountedCalls(calls []*Call, startedAt time.Time) {
 	s.countedAt = startedAt
 	for _, c := range calls {
 		if c.isInFlight && (c.node != s.router.Node || c.logsEntry()) {
-			c.destination = s.admission.GetDestination(c.GetDestination())
-			c.destination.BeginCall(c.node)
+			c.destination = s.admission.BeginCall(c.GetDestination(), c.node)
 		}
 	}
 }

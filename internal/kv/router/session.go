@@ -39,7 +39,7 @@ type Session struct {
 	transaction Transaction
 	responded   *eventloop.Signal `prefetch:"follow"`
 	// admission, unless nil, counts the calls. countedAt is when it began to count those of the running RunCalls, or zero.
-	admission *admission.Gateway
+	admission *admission.Ticket
 	countedAt time.Time
 
 	// The fields below belong to the current statement.
