@@ -95,8 +95,8 @@ run_case() {
       + " not sent \(count_errors(. == "no idle connection"));"
       + " other [\([.errors[]? | select(.kind | test("^(53000|no idle|checkout abandoned)") | not) | "\(.kind | .[:7]) \(.count)"] | join(", "))];"
       + " elsewhere \($elsewhere | mark(. <= 1))%; other rows \($other_rows)%; normal \($normal | mark(. <= 5)) s"' "$directory/report.json"
-  jq -c --arg load "$1" "$definitions"'{completions: [range(15) as $second | sum_completions($second; $second + 1)], driver_start_delay_p99_ms,
-    p99_ms: (first(.operations[] | select(is_load)).timeline | map(.p99_ms // -1 | round)), failures}' "$directory/report.json" >&2
+  jq -c --arg load "$1" "$definitions"'{completions: [range(15) as $second | sum_completions($second; $second + 1)], start_delay_ms: (.driver_start_delay_p99_ms | round),
+    median_ms: (first(.operations[] | select(is_load)).timeline | map(.p50_ms // -1 | round)), failure_ms: [.failures[]? | .p50_ms, .p99_ms | round]}' "$directory/report.json" >&2
   if [[ $3 == *-kill ]]; then
     "$server" sim fault --dir "$directory" restart "$(cat "$directory/killed-node")" >&2
     pin_nodes
