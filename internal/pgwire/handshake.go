@@ -77,7 +77,13 @@ func (c *connection) readStartup() (map[string]string, error) {
 			return nil, err
 		}
 		fields := fieldReader{rest: body}
-		switch code := fields.readUint(4); {
+		code := fields.readUint(4)
+		if code != cancelRequestCode && len(wasRequested) == 0 {
+			if err := c.server.admitLogin(c.socket); err != nil {
+				return nil, err
+			}
+		}
+		switch {
 		case code == cancelRequestCode:
 			pid := int32(fields.readUint(4))
 			c.server.config.Engine.CancelRequest(pid, fields.rest)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql"
@@ -33,6 +34,9 @@ const (
 	DefaultMaxHandshakes = 1024
 	// handshakeTimeout bounds the time from accept to the end of authentication.
 	handshakeTimeout = 30 * time.Second
+	// Logins are paced while over maxUnpacedHandshakes are under way, and refused after maxLoginWait.
+	maxUnpacedHandshakes = 16
+	maxLoginWait         = handshakeTimeout - 5*time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
@@ -66,6 +70,7 @@ type Server struct {
 	handlers sync.WaitGroup
 	// openSessions counts what sessionCount does, for Drain.
 	openSessions sync.WaitGroup
+	loginPacer   admission.LoginPacer
 
 	mutex sync.Mutex
 	// sessions maps each open socket to its session, which is nil during the handshake.
@@ -85,6 +90,7 @@ func NewServer(config Config) *Server {
 	config.MockSecret = cmp.Or(config.MockSecret, rand.Text())
 	s := &Server{config: config, sessions: map[net.Conn]*sql.Session{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.loginPacer.RunPass = func() { admission.MeasureQueueDelay(config.Scheduler) }
 	s.monitor.Go(s.watchDisconnects)
 	return s
 }
@@ -132,6 +138,19 @@ func (s *Server) startHandler(socket net.Conn) bool {
 		newConnection(s, socket).serve()
 	})
 	return true
+}
+
+// admitLogin precedes the costly part of a handshake.
+func (s *Server) admitLogin(socket net.Conn) error {
+	s.mutex.Lock()
+	handshakeCount := len(s.sessions) - s.sessionCount
+	s.mutex.Unlock()
+	if handshakeCount <= maxUnpacedHandshakes {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, maxLoginWait)
+	defer cancel()
+	return s.loginPacer.Wait(ctx, func() bool { return hasPeerClosed(socket) })
 }
 
 func newDrainingError() *pgerror.Error {
