@@ -10,13 +10,17 @@ const (
 	// descheduled processor delays only some, so only minLateTickCount of them in a row are a standing queue.
 	minLateTickCount = 4
 	// rateTickCount ticks make up the estimate of a destination's throughput.
-	rateTickCount = 8
+	rateTickCount = 16
 
 	// Other regions yield to the destination's own, whose transactions have the shorter objective.
-	toleratedNearbyDelay  = 40 * time.Millisecond
-	toleratedDistantDelay = 20 * time.Millisecond
+	toleratedNearbyDelay  = 50 * time.Millisecond
+	toleratedDistantDelay = 35 * time.Millisecond
 	// toleratedLogDelay is higher, because a slow disk that is not saturated gains nothing from fewer writes.
 	toleratedLogDelay = 250 * time.Millisecond
+
+	// A window that delays transactions grows by growthFactor in each round of calls, or doubles while it finds no queue.
+	emptyQueueGrowthFactor = 2
+	emptyQueueDelay        = 10 * time.Millisecond
 
 	minCallLimit = 16
 	// extraCallCount calls of each gateway may queue beyond the tolerated delay. So the windows of all converge to equal rates.
@@ -108,12 +112,16 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 		return
 	}
 	hasSample, duration := w.minQueueDelay.isSet, now.Sub(w.startedAt)
+	factor := growthFactor
+	if w.minQueueDelay.value < emptyQueueDelay+localDelay && w.minLogDelay.value < toleratedLogDelay/2 {
+		factor = emptyQueueGrowthFactor
+	}
 	w.summarizeTick(localDelay, now)
 
 	grownLimit := w.limit
 	if hasWaiters {
 		// The effect of a larger window shows only after a call's duration.
-		grownLimit += 1 + int((growthFactor-1)*float64(w.limit)*duration.Seconds()/max(w.meanDuration, duration).Seconds())
+		grownLimit += 1 + int((factor-1)*float64(w.limit)*duration.Seconds()/max(w.meanDuration, duration).Seconds())
 	}
 	switch {
 	case !hasSample:
