@@ -175,11 +175,17 @@ func countLateTick(delay minimum, toleratedDelay time.Duration, lateTickCount *i
 	return 0
 }
 
+// computeLimit uses the higher of two estimates, because the long one may include a stall that is over.
 func (w *window) computeLimit() int {
 	var sum tickSummary
-	for _, tick := range w.ticks {
+	callCount := 0
+	for age := range rateTickCount {
+		tick := w.ticks[(w.tickIndex+rateTickCount-age)%rateTickCount]
 		sum.duration += tick.duration
 		sum.toleratedTime += tick.toleratedTime
+		if age+1 == minLateTickCount || age+1 == rateTickCount {
+			callCount = max(callCount, int(sum.toleratedTime/max(sum.duration, 1)))
+		}
 	}
-	return max(int(sum.toleratedTime/max(sum.duration, 1))+extraCallCount, minCallLimit)
+	return max(callCount+extraCallCount, minCallLimit)
 }

@@ -532,3 +532,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A witness retained entries that every standby had made durable](witness-retains-covered-entries.md) | It asks for checkpoints until it has released them |
 | [The global leadership could return in two transfers](global-leadership-returns-twice.md) | An optional transfer waits one redial interval for the first voter |
 | [A reference PostgreSQL server could lose its port](reference-server-loses-its-port.md) | The port stays in `TIME_WAIT` until the server binds it |
+| [A leader in another region got unlimited work](distant-leader-gets-unlimited-work.md) | A window of calls for each leader |
+| [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |

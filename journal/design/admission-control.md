@@ -78,7 +78,7 @@ with refusals after a median of 228 ms and a p99 of 946 ms.
 
 ## Not covered
 
-A saturated disk, or a leader in another region, slows its clients, but no gateway refuses them for it. Logins and `Parse` are not queued.
+`Parse` and utility statements are not queued. Disks and other regions have since got [windows](#a-window-for-each-leader), and [logins are paced](../bugs/storm-of-logins.md).
 
 ## Refusals near saturation
 
@@ -186,3 +186,21 @@ In those runs each cluster first got 4,400 checkouts a second right after its lo
 Checkouts took 0.6 to 2.5 s at worst in the new one, for 6 to 10 s. The nodes are really saturated then: in the first 3 s the rewrite of the loaded rows took 16% of their CPU time, and filling the cache 8%.
 
 Pausing the rewrite for 100 queue delays between batches was worse in its one run: 2,222 of 2,900 checkouts a second, against 2,758 and 2,748 without it. It was dropped. Reads of rows that await their rewrite cost more.
+
+## A window for each leader
+
+A quota limits starts, and covered only nearby processors. [A sale collapsed at a distant leader](../bugs/distant-leader-gets-unlimited-work.md). So the quotas of peers, the rule that a block waits for every leader,
+and the wait for the busiest peer are gone. A gateway now counts its calls under way for each group's leader, and for each node that serves its other reads.
+
+- **The signal is the fastest call of each 25 ms**, less the round trip, the waits that the replica reports, and the gateway's own queue. A lost packet or a stolen processor delays only some calls. Four late ticks in a row are a standing queue.
+  A probe adds a sample that no disk delays. Calls that log have a second, higher threshold, since a slow disk that is not saturated gains nothing from fewer writes.
+- **There is no limit until then**, so a healthy sale has any number of calls on the WAN. The limit is then the throughput times the duration that calls would have with only the tolerated queue, plus eight.
+  Those eight make the gateways converge to equal rates, and leave light traffic alone.
+- **Calls are counted, but only new transactions wait.** Counting transactions would include commit waits and idle clients, beside which a queue of 35 ms cannot be seen.
+- **The window belongs to the group**, so it outlasts a failover, and the successor does not get a second's backlog at once.
+- **One admission covers a node.** A sale's rows and the global group can have one leader, and a refusal of the commit would waste its reservation.
+- **Rows with many waiters have their own class**, or a sale would take the admissions of its group's other rows.
+
+Not built: refusing at the leader, which costs it CPU time, needs a new status, and comes a round trip late; and stopping all admissions while calls are overdue, which oscillates over the WAN.
+
+Two rules of the queue changed with it. The cap of one refusal per admission made refusals arbitrarily late, so it now only postpones them to 250 ms. A backlog that grows for 300 ms counts as sustained at once.
