@@ -37,7 +37,7 @@ const (
 	// Logins are paced while over maxUnpacedHandshakes are under way, and refused after maxLoginWait.
 	maxUnpacedHandshakes = 16
 	maxLoginWait         = handshakeTimeout - 5*time.Second
-	acceptRetryDelay = 50 * time.Millisecond
+	acceptRetryDelay     = 50 * time.Millisecond
 )
 
 // Config configures a Server.
