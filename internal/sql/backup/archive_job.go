@@ -208,19 +208,24 @@ func (a *archiver) checkGlobalFence() error {
 	return nil
 }
 
-// updateStreams reads the schema after the end of the round was chosen, so it has each region with a row by then.
+// updateStreams reads the schema after the end of the round was chosen, so it has each region with a row by then, unless
+// that has been dropped since. Such a region stays in the topology until the feed has confirmed its changes.
 func (a *archiver) updateStreams(ctx context.Context) {
-	var regions []string
-	pgerror.Raise(a.job.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		regions = pgerror.Must(a.Catalogs.GetCatalog(ctx, txn)).GetRegions(a.Store.InitialRegions())
-		return nil
+	var catalog *schema.Catalog
+	pgerror.Raise(a.job.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
+		catalog, err = a.Catalogs.GetCatalog(ctx, txn)
+		return err
 	}))
+	regions, view := catalog.GetRegions(a.Store.InitialRegions()), a.Feeds.Host.GetTopology()
 	for home, region := range slices.Concat([]string{mainLocation}, regions) {
+		if id := clusterid.RegionID(home); catalog.GetRegionState(id) == schema.RegionDropped && !view.IsRegionDropped(id) {
+			region = view.GetRegionName(id)
+		}
 		isKnown := slices.ContainsFunc(a.chain.Streams, func(stream *jobspb.ChangeStream) bool { return int(stream.Home) == home })
 		if isKnown || home != int(clusterid.GlobalHome) && region == "" {
 			continue
 		}
-		shardCount := min(max(len(a.Feeds.Host.GetTopology().ListRegionNodes(clusterid.RegionID(home)))/nodesPerShard, 1), maxShardCount)
+		shardCount := min(max(len(view.ListRegionNodes(clusterid.RegionID(home)))/nodesPerShard, 1), maxShardCount)
 		for shard := range uint32(shardCount) {
 			a.chain.Streams = append(a.chain.Streams,
 				&jobspb.ChangeStream{Home: uint32(home), Region: region, Shard: shard, ShardCount: uint32(shardCount), Start: a.chain.Through})

@@ -290,6 +290,39 @@ func TestUnreachableStoreDelaysNoCommitAndItsGapIsNeverRestoredOver(t *testing.T
 	})
 }
 
+func TestLaggingArchiveHasARegionThatWasAddedAndDroppedMeanwhile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, twoRegions), newLocation(t)
+		operator := source.Connect(1)
+		servertest.Execute(t, operator, `CREATE TABLE users (region text, id int, PRIMARY KEY (region, id))
+			WITH (locality = 'regional_by_row', region_column = 'region'); INSERT INTO users VALUES ('us-east', 1), ('us-east', 2)`)
+		startArchive(t, operator, location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		servertest.Execute(t, operator, "SELECT regionsql.pause_job(job_id) FROM regionsql.jobs WHERE kind = 'archive'")
+		servertest.Execute(t, operator, "SELECT regionsql.add_region('eu-west')")
+		source.AddNode("eu-west")
+		servertest.WaitUntilTrue(t, operator, time.Minute, "SELECT state = 'open' FROM regionsql.regions WHERE region = 'eu-west'")
+		servertest.Execute(t, operator, "UPDATE users SET region = 'eu-west' WHERE id = 1")
+		beforeDrop := captureState(t, source.GetStore(1))
+		servertest.Execute(t, operator, "UPDATE users SET region = 'us-east'")
+		dropped, dropper := make(chan error, 1), source.Connect(1)
+		go func() {
+			_, err := dropper.Exec(t.Context(), "SELECT regionsql.drop_region('eu-west')")
+			dropped <- err
+		}()
+		servertest.WaitUntilTrue(t, operator, time.Minute, "SELECT state = 'dropped' FROM regionsql.regions WHERE region = 'eu-west'")
+		servertest.Execute(t, operator, "SELECT regionsql.resume_job(job_id) FROM regionsql.jobs WHERE kind = 'archive'")
+		if err := <-dropped; err != nil {
+			t.Fatal(err)
+		}
+		afterDrop := captureState(t, source.GetStore(1))
+		stopArchive(t, operator)
+		source.Kill(source.ListNodes()...)
+		expectRestoredState(t, threeRegions, location, beforeDrop)
+		expectRestoredState(t, twoRegions, location, afterDrop)
+	})
+}
+
 func TestArchiveHasNoTemporaryRows(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		source, location := servertest.Start(t, singleNode), newLocation(t)
