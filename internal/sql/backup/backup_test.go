@@ -241,6 +241,20 @@ func TestRestoreIntoTheEmptiedSourceIsNotCollected(t *testing.T) {
 	})
 }
 
+func TestSubscriptionThatIsRestoredIntoTheEmptiedSourceCannotBeEnabled(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		connection := servertest.Start(t, singleNode).Connect(1)
+		servertest.Execute(t, connection, "CREATE SUBSCRIPTION shop CONNECTION 'host=127.0.0.1 port=1' PUBLICATION shop WITH (connect = false)")
+		data := takeBackup(t, connection)
+		servertest.Execute(t, connection, "ALTER SUBSCRIPTION shop SET (slot_name = NONE)")
+		servertest.Execute(t, connection, "DROP SUBSCRIPTION shop")
+		restoreBackup(t, connection, data)
+		_, err := connection.Exec(t.Context(), "ALTER SUBSCRIPTION shop ENABLE")
+		testutil.ExpectError(t, err, "was restored")
+		servertest.Execute(t, connection, "DROP SUBSCRIPTION shop") // It would fail if it connected to the publisher.
+	})
+}
+
 func TestInvalidBackupAndRestoreRequestsAreRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := servertest.Start(t, singleNode)

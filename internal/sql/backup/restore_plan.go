@@ -233,6 +233,11 @@ func (p *restorePlan) replaceCatalog(editor *schema.Editor) (relations map[schem
 		editor.Put(restored)
 	}
 	editor.Put(root)
+	for _, subscription := range editor.ListSubscriptions() {
+		restored := schema.Clone(subscription)
+		restored.ClusterID = "" // No cluster has the progress for the restored rows, not even the backup's own.
+		editor.Put(restored)
+	}
 	editor.RecordOIDNumbering(p.manifest.getDefaultOIDNumbering())
 	relations = map[schema.OID]*schema.Table{}
 	for _, original := range p.manifest.Catalog.FilterTables(nil) {

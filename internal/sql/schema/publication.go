@@ -127,7 +127,7 @@ type Subscription struct {
 	Tables    []SubscribedTable `json:",omitempty"`
 	// SkippedCommit, unless zero, is the LSN of ALTER SUBSCRIPTION ... SKIP.
 	SkippedCommit uint64 `json:",omitempty"`
-	// ClusterID is that of the cluster which has the progress. A restored subscription has another.
+	// ClusterID is that of the cluster which has the progress. A restored subscription has none, or that of another cluster.
 	ClusterID string
 }
 

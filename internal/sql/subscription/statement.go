@@ -329,7 +329,7 @@ func (s *Service) checkCluster(subscription *schema.Subscription) error {
 	if subscription.ClusterID == s.ClusterID {
 		return nil
 	}
-	err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `subscription "%s" was restored from another cluster`, subscription.Name)
+	err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `subscription "%s" was restored from a backup`, subscription.Name)
 	err.Hint = "Drop it, which leaves its slot on the publisher, and create another."
 	return err
 }
