@@ -15,7 +15,7 @@ Keeping the copies and propagating each parameter separately was rejected: every
 
 **Failed attempt.** At first every partition without an own `ttl` took its parent's. A model that tested this lost the rows of a partition that it had exempted by `RESET`
 under 0.4.0, at `finalize` and after a restore. Stored data cannot tell such a partition from one that was attached, so the inheritance is now recorded, and an upgrade deletes nothing new.
-A second model then ended an exemption by resetting and setting the parent's `ttl`, so `WasExempt` records that too (`TestExemptionOutlastsChangesOfTheAncestors`).
+A second model then ended an exemption by resetting and setting the parent's `ttl`, so a field records that too (`TestExemptionOutlastsChangesOfTheAncestors`).
 
 **Cost.** Before cluster version 6, partitions still get copies. A stale or missing copy that 0.4.0 has left stays; the upgrade guide has the query.
 

@@ -84,7 +84,7 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	b.table.Parameters = append(slices.DeleteFunc(b.table.Parameters,
 		func(p schema.Parameter) bool { return hasParameter(named, p.Name) }), set...)
 	if b.table.PartitionBound != nil {
-		b.completePartitionExpiry(reset)
+		b.completePartitionExpiry(set, reset)
 	}
 	kind := schema.LocalityKind(strings.ToLower(b.getParameter("locality", string(schema.Regional))))
 	if !slices.Contains(localityParameters["locality"], kind) {

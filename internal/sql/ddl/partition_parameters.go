@@ -32,20 +32,20 @@ func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 }
 
 // followParentParameters follows the change from old, which is nil for a new partition, to parent. An own ttl that equals
-// the parent's counts as a copy.
+// the parent's counts as a copy, unless it has differed before.
 func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
 	needsCopies := b.Context.Txn.GetClusterVersion() < clusterversion.Version6
 	previous, current := b.base.GetExpiryParameters(old), b.editor.GetExpiryParameters(parent)
 	bound, effective, none := b.table.PartitionBound, b.base.GetExpiryParameters(b.table), schema.ExpiryParameters{}
-	switch follows := effective == previous && (effective != none || !bound.WasExempt); {
+	switch follows := effective == previous && !bound.OverridesExpiry; {
 	case current == previous:
 	case follows && needsCopies:
 		b.table.SetExpiryParameters(current)
 	case follows:
 		b.table.SetExpiryParameters(none)
-		bound.InheritsExpiry, bound.WasExempt = true, false
-	case effective == none && !needsCopies:
-		bound.WasExempt = true
+		bound.InheritsExpiry = true
+	case old != nil:
+		b.overrideParentExpiry()
 	}
 	if needsCopies && b.editor.IsRegionDurable(parent) && !b.base.IsRegionDurable(old) {
 		b.table.SetRegionDurable()
@@ -53,13 +53,23 @@ func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
 }
 
 // completePartitionExpiry follows WITH, SET or RESET in a partition. A parameter that is set alone takes the other from the
-// parent. Resetting both exempts the partition from its parent's ttl.
-func (b *tableBuilder) completePartitionExpiry(reset []schema.Parameter) {
+// parent. Resetting both exempts the partition from its parent's ttl, and setting the parent's makes it follow that again.
+func (b *tableBuilder) completePartitionExpiry(set, reset []schema.Parameter) {
 	bound := b.table.PartitionBound
 	own, inherited := b.table.GetOwnExpiryParameters(), b.editor.GetExpiryParameters(b.editor.GetTable(bound.Parent))
 	if slices.ContainsFunc(reset, schema.IsExpiryParameter) {
-		bound.InheritsExpiry = false
-	} else if (own.Column == "") != (own.TTL == "") && inherited != (schema.ExpiryParameters{}) {
-		b.table.SetExpiryParameters(schema.ExpiryParameters{Column: cmp.Or(own.Column, inherited.Column), TTL: cmp.Or(own.TTL, inherited.TTL)})
+		b.overrideParentExpiry()
+	} else if slices.ContainsFunc(set, schema.IsExpiryParameter) && inherited != (schema.ExpiryParameters{}) {
+		completed := schema.ExpiryParameters{Column: cmp.Or(own.Column, inherited.Column), TTL: cmp.Or(own.TTL, inherited.TTL)}
+		if completed != own {
+			b.table.SetExpiryParameters(completed)
+		}
+		bound.OverridesExpiry = bound.OverridesExpiry && completed != inherited
 	}
+}
+
+// overrideParentExpiry keeps the later changes of the parent from the partition, if the cluster version can store that.
+func (b *tableBuilder) overrideParentExpiry() {
+	bound := b.table.PartitionBound
+	bound.InheritsExpiry, bound.OverridesExpiry = false, b.Context.Txn.GetClusterVersion() >= clusterversion.Version6
 }

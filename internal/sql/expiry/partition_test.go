@@ -69,6 +69,24 @@ func TestExemptionOutlastsChangesOfTheAncestors(t *testing.T) {
 	})
 }
 
+func TestOwnTTLAndExemptionOutlastAnEqualTTLOfTheParent(t *testing.T) {
+	for change, remaining := range map[string]string{
+		"ALTER TABLE visits SET (ttl = '1 year'); ALTER TABLE visits SET (ttl = '1 day')": "6",
+		`ALTER TABLE visits RESET (ttl_column, ttl); ALTER TABLE plain RESET (ttl_column, ttl);
+			ALTER TABLE visits SET (ttl_column = 'at', ttl = '1 day')`: "1,6",
+		// A partition that sets its parent's ttl follows that again.
+		`ALTER TABLE plain RESET (ttl_column, ttl); ALTER TABLE visits SET (ttl = '2 years'); ALTER TABLE nested SET (ttl = '3 years');
+			ALTER TABLE plain SET (ttl = '2 years'); ALTER TABLE own_ttl SET (ttl = '2 years'); ALTER TABLE visits SET (ttl = '1 day')`: "4,5",
+	} {
+		t.Run(remaining, func(t *testing.T) {
+			runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+				servertest.Execute(t, connection, createVisits+change)
+				expectRemaining(t, connection, remaining)
+			})
+		})
+	}
+}
+
 func TestPauseCoversPartitionsAndOutlastsChangesOfOwnerAndHome(t *testing.T) {
 	runOnCluster(t, threeRegions, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		const jobOfVisits = "(min(job_id)) FROM regionsql.jobs WHERE kind = 'row expiry' AND description LIKE '%visits in us-east'"

@@ -23,8 +23,9 @@ type PartitionBound struct {
 	Values, From, To []string `json:",omitempty"`
 	// InheritsExpiry applies the ttl of Parent, unless the table has its own. It is unset after a RESET of the table's ttl.
 	InheritsExpiry bool `json:",omitempty" version:"6"`
-	// WasExempt is set if the table has had no ttl while Parent had one. A later ttl of Parent then does not apply either.
-	WasExempt bool `json:",omitempty" version:"6"`
+	// OverridesExpiry is set once the table has reset its ttl, or has had another one than Parent. No change of Parent then
+	// applies to it, even if the two have become equal in between.
+	OverridesExpiry bool `json:",omitempty" version:"6"`
 }
 
 // The values of a PartitionBound that are no literals.
@@ -95,7 +96,7 @@ func (c *Catalog) DetachFromParent(t *Table) {
 	if c.IsRegionDurable(t) {
 		t.SetRegionDurable()
 	}
-	if t.GetOwnExpiryParameters() == c.GetExpiryParameters(c.getParentTable(t)) {
+	if !t.PartitionBound.OverridesExpiry && t.GetOwnExpiryParameters() == c.GetExpiryParameters(c.getParentTable(t)) {
 		t.SetExpiryParameters(ExpiryParameters{})
 	}
 	t.PartitionBound, t.Checks = nil, slices.DeleteFunc(t.Checks, func(c Check) bool { return c.IsPartitionBound })
