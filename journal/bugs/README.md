@@ -537,3 +537,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A reference PostgreSQL server could lose its port](reference-server-loses-its-port.md) | The port stays in `TIME_WAIT` until the server binds it |
 | [A leader in another region got unlimited work](distant-leader-gets-unlimited-work.md) | A window of calls for each leader |
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
+| [Stored text changed its meaning with a table or type](stored-names-rebind.md) | A change compares the bindings before and after, and spells the earlier ones out |
+| [A cascading truncation stopped a subscription](truncation-stops-subscription.md) | Only a child outside the publisher's statement refuses it |

@@ -14,6 +14,7 @@ func TestDumpKeepsRoutinesTriggersAndPartitions(t *testing.T) {
 		return d.runPsql("--command", `\d customers`, "--command", `\d payments`, "--command", `\d first_payments`, "--command", `\sf audit.add_note`,
 			"--command", "INSERT INTO customers VALUES (2); INSERT INTO payments VALUES (2, '2024-06-01', 2, 200)",
 			"--command", "SELECT note FROM audit.changes ORDER BY id", "--command", "SELECT tableoid::regclass, * FROM payments ORDER BY id",
+			"--command", "CALL add_customer(1); CALL keep_customer(1); SELECT list_notes()",
 			"--command", "CALL clear_changes(1)", "--command", "SELECT obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE tgname = 'late'")
 	}
 	var expected string

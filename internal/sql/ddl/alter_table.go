@@ -125,6 +125,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 			b.applyCommand(command)
 		}
 	}
+	b.bindGenerations()
 	b.addConstraints(constraints)
 	for _, name := range b.validatedNames {
 		if constraint, _ := resolveConstraint(b.table, name); constraint != nil {

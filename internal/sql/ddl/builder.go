@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/schema"
@@ -21,6 +23,8 @@ type tableBuilder struct {
 	validatedNames []string
 	// fillDefaults has the default with which each column of change.Fill was added.
 	fillDefaults map[kvrow.ColumnID]string
+	// generations has the expression of each new generated column.
+	generations map[kvrow.ColumnID]*pg_query.Node
 	// constraintNames is valid during addConstraints, which frees no name.
 	constraintNames nameGenerator
 	// needsRewrite means that all indexes are built anew.
@@ -31,7 +35,7 @@ type tableBuilder struct {
 
 func (s *statement) editTable(original *schema.Table) *tableBuilder {
 	return &tableBuilder{statement: s, original: original, table: schema.Clone(original),
-		fillDefaults: map[kvrow.ColumnID]string{},
+		fillDefaults: map[kvrow.ColumnID]string{}, generations: map[kvrow.ColumnID]*pg_query.Node{},
 		change:       schema.Change{Conversions: map[kvrow.ColumnID]string{}, Sequences: map[kvrow.ColumnID]*schema.Table{}}}
 }
 
@@ -39,7 +43,7 @@ func (s *statement) editTable(original *schema.Table) *tableBuilder {
 func (s *statement) buildTable(created *schema.Table) *tableBuilder {
 	s.editor.Put(schema.Clone(created))
 	created.Indexes = []schema.Index{{Hidden: true}}
-	return &tableBuilder{statement: s, table: created}
+	return &tableBuilder{statement: s, table: created, generations: map[kvrow.ColumnID]*pg_query.Node{}}
 }
 
 // finish completes the descriptor, puts it into the catalog and plans the pass over its rows.

@@ -142,13 +142,28 @@ func (b *tableBuilder) addValueSource(column *schema.Column, constraint *pg_quer
 	case pg_query.ConstrType_CONSTR_DEFAULT:
 		b.setDefault(column, constraint.RawExpr)
 	case pg_query.ConstrType_CONSTR_GENERATED:
-		column.Generated = b.storeExpression(constraint.RawExpr, "column generation expression")
+		b.generations[column.ID] = constraint.RawExpr
+		b.storeGeneration(column)
 	default:
 		if !column.Type.IsInteger() || column.Type.IsDomain() {
 			fail(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
 		}
 		column.Identity = schema.Identity(constraint.GeneratedWhen[0])
 		b.addOwnedSequence(column, constraint.Options)
+	}
+}
+
+func (b *tableBuilder) storeGeneration(column *schema.Column) {
+	column.Generated = b.storeExpression(b.generations[column.ID], "column generation expression")
+}
+
+// bindGenerations follows the last new column. An expression that names a later column did not compile before, so its
+// calls and literals are not bound yet.
+func (b *tableBuilder) bindGenerations() {
+	for i := range b.table.Columns {
+		if column := &b.table.Columns[i]; b.generations[column.ID] != nil && column.Generated != "" {
+			b.storeGeneration(column)
+		}
 	}
 }
 

@@ -68,6 +68,7 @@ func (s *statement) editCatalog() {
 	s.dropRoutineDependents()
 	s.propagateToPartitions()
 	s.propagateTypeChanges()
+	s.revalidateAfterTypeChanges()
 	s.checkNoChangeInProgress()
 	s.checkStoredResults()
 	s.recordFormerOverloads()

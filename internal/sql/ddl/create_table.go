@@ -47,6 +47,7 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 			constraints = append(constraints, element.GetConstraint())
 		}
 	}
+	b.bindGenerations()
 	b.addConstraints(mergeEqualKeys(constraints))
 	if parent != nil {
 		b.inheritObjects(parent, new(schema.Table))

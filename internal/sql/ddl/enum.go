@@ -102,6 +102,12 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 // tell the type of any other literal, so one that may be the label prevents the renaming.
 func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newText string) {
 	users := s.listIndirectTypeUsers(enumType)
+	usesEnum := func(oid schema.OID) bool { return s.getType(oid).DependsOn(enumType.OID) }
+	for _, routine := range s.editor.ListRoutines(s.resolver.Database) {
+		if slices.ContainsFunc(append(schema.ListParameterTypes(routine.Parameters), routine.Result), usesEnum) {
+			users = append(users, s.listCallers(routine.OID)...)
+		}
+	}
 	for _, user := range users {
 		for _, view := range s.listDependentViews(user.GetObject().OID) {
 			users = append(slices.Clip(users), view)

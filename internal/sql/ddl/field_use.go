@@ -159,7 +159,7 @@ func (s *statement) listFieldUses(user schema.Descriptor, tree *pg_query.Node) m
 	return uses
 }
 
-// checkExpandingViews rejects a change of the columns of relation that would shift those of a view.
+// checkExpandingViews keeps the meaning of the views that expand a record, or rejects the change of the columns of relation.
 func (s *statement) checkExpandingViews(relation *schema.Table) {
 	for _, user := range s.listPossibleFieldUsers() {
 		view, original := s.editor.GetTable(user.GetObject().OID), s.base.GetTable(user.GetObject().OID)
@@ -167,7 +167,9 @@ func (s *statement) checkExpandingViews(relation *schema.Table) {
 			continue
 		}
 		query := pgerror.Must(parse.ParseOne(original.Query)).Node
-		if !mayExpandRecord(query) || !slices.ContainsFunc(slices.Collect(maps.Keys(s.listFieldUses(view, query))),
+		if !mayExpandRecord(query) {
+			continue
+		} else if view = s.preserveViewBindings(view); !slices.ContainsFunc(slices.Collect(maps.Keys(s.listFieldUses(view, query))),
 			func(use plan.FieldUse) bool { return use.TypeOID == schema.GetRowTypeOID(relation.OID) }) {
 			continue
 		}

@@ -263,6 +263,9 @@ func (s *statement) setRoutineBody(routine *schema.Routine, options map[string]*
 	}
 }
 
+// statementSeparator joins the statements of a stored body.
+const statementSeparator = ";\n "
+
 // bindRoutineBody gives the body of BEGIN ATOMIC or RETURN the stored form of a view's query.
 func (s *statement) bindRoutineBody(routine *schema.Routine) {
 	var texts []string
@@ -281,7 +284,7 @@ func (s *statement) bindRoutineBody(routine *schema.Routine) {
 		texts, routine.Dependencies = append(texts, view.Query), append(routine.Dependencies, view.Dependencies...)
 	}
 	pgerror.Raise(s.Environment.Routines.ValidateRoutine(s.Environment, routine, bind))
-	routine.Body = strings.Join(texts, ";\n ")
+	routine.Body = strings.Join(texts, statementSeparator)
 	routine.Dependencies = slices.Compact(slices.Sorted(slices.Values(routine.Dependencies)))
 }
 

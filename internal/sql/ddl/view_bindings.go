@@ -203,11 +203,7 @@ func (e starExpansions) expandValues(values ...*pg_query.Node) (expanded []*pg_q
 			expanded = append(expanded, value)
 		}
 		for _, names := range references {
-			var fields []*pg_query.Node
-			for _, name := range names {
-				fields = append(fields, pg_query.MakeStrNode(name))
-			}
-			expanded = append(expanded, pg_query.MakeColumnRefNode(fields, 0))
+			expanded = append(expanded, newColumnReference(names))
 		}
 	}
 	return expanded

@@ -146,6 +146,8 @@ func (n *insertion) compileValueLists(scope *plan.Scope, columns, lists []*pg_qu
 	ordinals, err := resolveInsertColumns(n.table, columns, len(lists[0].GetList().Items))
 	if err != nil {
 		return err
+	} else if len(ordinals) > 0 {
+		scope.ReportInsertColumns(lists[0].GetList().Items[0], n.table, ordinals)
 	}
 	for _, list := range lists {
 		items := list.GetList().Items
@@ -227,6 +229,7 @@ func (n *insertion) compileQuery(scope *plan.Scope, columns []*pg_query.Node, st
 	if err != nil {
 		return err
 	}
+	scope.ReportInsertColumns(statement, n.table, ordinals)
 	values := make([]exec.Expr, len(ordinals))
 	for i, ordinal := range ordinals {
 		err := n.compileValue(scope, columns, ordinals, values, i, func(t types.Type) (exec.Expr, error) {

@@ -107,6 +107,8 @@ func (n *insertion) inferArbiters(
 	case infer.Conname != "":
 		return nil, pgerror.New(pgerrcode.UndefinedObject, `constraint "%s" for table "%s" does not exist`,
 			infer.Conname, n.table.Name)
+	case scope.Environment.AllowsMissingArbiter:
+		return nil, nil
 	}
 	return nil, pgerror.New(pgerrcode.InvalidColumnReference,
 		"there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
@@ -94,7 +95,34 @@ func (s *rowSet) addRoutineDependencies() {
 		for _, text := range r.ListStoredTexts() {
 			s.addCallDependencies("pg_proc", r.OID, *text)
 		}
+		for _, oid := range s.listNeededConstraints(r) {
+			s.addNormalDependency("pg_proc", r.OID, "pg_constraint", oid)
+		}
 	}
+}
+
+// listNeededConstraints returns the keys that a dump must create before r: those that ON CONSTRAINT may name, and each
+// primary key on which a GROUP BY may rely.
+func (s *rowSet) listNeededConstraints(r *schema.Routine) (oids []schema.OID) {
+	hasGrouping := strings.Contains(r.Body, "GROUP BY")
+	if len(r.Dependencies) == 0 || !hasGrouping && !strings.Contains(r.Body, "ON CONSTRAINT") {
+		return nil
+	}
+	isNamed := map[string]bool{}
+	for _, token := range parse.ListTokens(r.Body) {
+		isNamed[token.Name] = true
+	}
+	for _, oid := range r.Dependencies {
+		table := s.Catalog.GetTable(oid)
+		for i := 0; table != nil && i < len(table.Indexes); i++ {
+			index := &table.Indexes[i]
+			isUnnamed := func(part schema.IndexColumn) bool { return !isNamed[table.GetColumn(part.Column).Name] }
+			if index.ConstraintOID != 0 && (isNamed[index.Name] || i == 0 && hasGrouping && !slices.ContainsFunc(index.Columns, isUnnamed)) {
+				oids = append(oids, index.ConstraintOID)
+			}
+		}
+	}
+	return oids
 }
 
 // addSpecificRow starts a row of information_schema about r.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
@@ -69,6 +70,8 @@ type Environment struct {
 	HasBoundCalls bool
 	// SkipsDomainChecks makes a cast to a domain one to its base type.
 	SkipsDomainChecks bool
+	// AllowsMissingArbiter accepts an ON CONFLICT clause whose columns no index has. Such a plan must not run.
+	AllowsMissingArbiter bool
 	// AuthorizedTarget, unless nil, is the name of a mutation's target that needs no USAGE on its schema.
 	AuthorizedTarget *pg_query.RangeVar
 	// isTableExpression is set for a default, check, key or condition, which a statement compiles but may never evaluate.
@@ -99,6 +102,8 @@ type Environment struct {
 	OnAliasedJoin func(join *pg_query.JoinExpr, columns []exec.Column)
 	// OnStarExpansion, unless nil, is called for each * or name.* with references that are equivalent to it, if any are.
 	OnStarExpansion func(location int32, references [][]string)
+	// OnBinding, unless nil, is called for each node that Binding lists. Some belong to the expressions of a table.
+	OnBinding func(node proto.Message, binding Binding)
 	// OnLiteralUse, unless nil, is called for each string literal that is converted to t.
 	OnLiteralUse func(literal *pg_query.String, t types.Type)
 	// OnVariableListItem, unless nil, is called for each item of an IN list that reads a column of its own query.

@@ -29,6 +29,7 @@ func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 
 	usingNames := listUsingNames(join, left.listColumns(), right.listColumns())
 	columns, condition := s.bindUsing(join.Jointype, usingNames, left.listColumns(), right.listColumns())
+	s.reportBinding(join, columns[:len(usingNames)]...)
 	if join.Quals != nil {
 		condition = s.withItems(inputs).inClause("JOIN conditions", 0).bindCondition(join.Quals, "JOIN/ON")
 	}

@@ -41,30 +41,50 @@ func (s *Scope) reportExpressionTypes(node *pg_query.Node, expression exec.Expr)
 
 // reportStarExpansion reports star, which stands for the columns of items.
 func (s *Scope) reportStarExpansion(star *pg_query.ColumnRef, items []*rangeItem) {
-	if s.Environment.OnStarExpansion == nil || s.viewDepth > 0 || star.Location <= 0 {
+	reportsExpansion := s.Environment.OnStarExpansion != nil && s.viewDepth == 0 && star.Location > 0
+	if !reportsExpansion && !s.reportsBindings() {
 		return
 	}
-	qualifiers := slices.Clip(listNames(star.Fields[:len(star.Fields)-1]))
 	columns := slices.Concat(mapSlice(items, func(item *rangeItem) []column { return item.columns })...)
-	var references [][]string
+	references, isExpandable := s.listStarReferences(star, columns)
+	if s.reportsBindings() {
+		s.Environment.OnBinding(star, Binding{Columns: mapSlice(columns, newBoundColumn), References: references})
+	}
+	if reportsExpansion && isExpandable {
+		s.Environment.OnStarExpansion(star.Location, references)
+	}
+}
+
+// listStarReferences returns a name for each of columns, which are those of star. ok is false if one has none.
+func (s *Scope) listStarReferences(star *pg_query.ColumnRef, columns []column) (references [][]string, ok bool) {
+	qualifiers := slices.Clip(listNames(star.Fields[:len(star.Fields)-1]))
 	for _, expanded := range columns {
-		isIdentifiedIn := func(candidates []column) bool {
-			matches := filterSlice(candidates, func(c column) bool { return c.name == expanded.name })
-			return len(matches) == 1 && matches[0].value == expanded.value
-		}
-		owner := slices.IndexFunc(s.items, func(item *rangeItem) bool {
-			return item.alias != "" && isIdentifiedIn(item.columns)
-		})
-		switch {
-		case len(qualifiers) == 0 && owner >= 0:
-			references = append(references, []string{s.items[owner].alias, expanded.name})
-		case isIdentifiedIn(columns):
+		switch owner := s.findQualifiedOwner(expanded); {
+		case len(qualifiers) == 0 && owner != nil:
+			references = append(references, []string{owner.alias, expanded.name})
+		case expanded.isIdentifiedIn(columns):
 			references = append(references, append(qualifiers, expanded.name))
 		default:
-			return
+			return nil, false
 		}
 	}
-	s.Environment.OnStarExpansion(star.Location, references)
+	return references, true
+}
+
+// isIdentifiedIn reports whether the name of c selects exactly c from candidates.
+func (c column) isIdentifiedIn(candidates []column) bool {
+	matches := filterSlice(candidates, func(other column) bool { return other.name == c.name })
+	return len(matches) == 1 && matches[0].value == c.value
+}
+
+// findQualifiedOwner returns the first item of s that has an alias and identifies c, or nil.
+func (s *Scope) findQualifiedOwner(c column) *rangeItem {
+	for _, item := range s.items {
+		if item.alias != "" && c.isIdentifiedIn(item.columns) {
+			return item
+		}
+	}
+	return nil
 }
 
 // PreserveTargetNames calls edit, which changes tree, and spells out each output name that would have changed.

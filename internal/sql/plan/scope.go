@@ -244,6 +244,7 @@ var tidFunction = &builtin.Function{Name: "ctid", Result: types.TID,
 // resolveColumn resolves a column, or a whole row if reference names a FROM item.
 func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 	if variable := s.findVariable(reference); variable != nil {
+		s.reportVariableBinding(reference)
 		return column{name: getLastName(reference.Fields), value: variable}
 	}
 	names, location := listNames(reference.Fields), reference.Location
@@ -258,11 +259,13 @@ func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 			s.rejectSystemColumn(name, location)
 			s.raiseAt(location, pgerrcode.UndefinedColumn, "column %s.%s does not exist", item.alias, name)
 		}
+		s.reportBinding(reference, *found)
 		return s.useColumns(*found)[0]
 	}
 	for scope := s; scope != nil; scope = scope.parent {
 		if found := s.findColumn(scope.listUnqualifiedItems(), name, location); found != nil {
 			s.nameDepths = append(s.nameDepths, scope.depth)
+			s.reportUnqualifiedBinding(reference, scope, *found)
 			return s.useColumns(*found)[0]
 		}
 	}
@@ -287,13 +290,14 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 		for _, expanded := range columns {
 			s.reportFieldUse(expanded.field, nil)
 		}
+		s.reportBinding(indirection, columns...)
 		return columns, true
 	}
 	reference := node.GetColumnRef()
 	if !endsWithStar(reference.GetFields()) {
 		return nil, false
 	} else if variable := s.findVariable(reference); variable != nil {
-		return s.expandRecord(variable), true
+		return s.expandVariable(reference, variable), true
 	}
 	items := s.listUnqualifiedItems()
 	if count := len(reference.Fields); count > 1 {

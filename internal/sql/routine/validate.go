@@ -43,7 +43,8 @@ func (Linker) ValidateRoutine(environment *plan.Environment, routine *schema.Rou
 func (a *activation) compileQuery(environment *plan.Environment, query *plpgsql.Query, bindsCalls bool) *exec.Statement {
 	s, inner := a.bindVariables(query), *environment
 	inner.Source, inner.Variables = query.Source, s.statement.Variables
-	inner.HasBoundCalls = s.statement.HasBoundCalls && !bindsCalls
+	inner.HasBoundCalls = s.statement.HasBoundCalls && (!bindsCalls || environment.HasBoundCalls)
+	inner.AllowsMissingArbiter = true // As in PostgreSQL, whose dumps create the index later.
 	return pgerror.Must(plan.Compile(&inner, query.Node, slices.Clone(s.parameterTypes)))
 }
 

@@ -25,3 +25,7 @@ COPY payments FROM STDIN;
 1	2024-05-01	1	500
 3	2020-05-01	1	5
 \.
+CREATE PROCEDURE add_customer(customer int) BEGIN ATOMIC INSERT INTO customers VALUES (customer) ON CONFLICT (id) DO NOTHING; END;
+CREATE PROCEDURE keep_customer(customer int) BEGIN ATOMIC INSERT INTO customers VALUES (customer) ON CONFLICT ON CONSTRAINT customers_pkey DO NOTHING; END;
+CREATE TABLE notes (id int PRIMARY KEY, body text);
+CREATE FUNCTION list_notes() RETURNS SETOF text BEGIN ATOMIC SELECT body FROM notes GROUP BY id; END;
