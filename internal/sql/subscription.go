@@ -198,10 +198,10 @@ func (a *applySession) FinishWrites() (orphanTables []schema.OID, err error) {
 	return orphanTables, err
 }
 
-func (a *applySession) TruncateAlone(table string) error {
+func (a *applySession) TruncateAlone(arguments string) error {
 	a.execution.TruncatesAlone = true
 	defer func() { a.execution.TruncatesAlone = false }()
-	_, err := a.Run("TRUNCATE " + table)
+	_, err := a.Run("TRUNCATE " + arguments)
 	return err
 }
 

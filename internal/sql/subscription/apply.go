@@ -172,25 +172,21 @@ func (w *worker) applyChanges(changes []change) error {
 		return w.applyOrBisect(shared)
 	}
 	for _, c := range changes {
-		var names []string
+		isTruncation := c.operation == truncateOperation
 		for _, relation := range c.relations {
-			t, isResolved := targets[relation]
-			if !isResolved {
-				var err error
-				if t, err = w.resolveTarget(relation); err != nil {
+			if _, isResolved := targets[relation]; !isResolved {
+				t, err := w.resolveTarget(relation)
+				if err != nil {
 					c.relations = []*pglogrepl.RelationMessage{relation}
 					return cmp.Or(flush(), describeFailure(c, err))
 				}
 				targets[relation] = t
 			}
-			if t != nil && c.operation == truncateOperation {
-				names = append(names, t.name.String())
-			}
 		}
 		t := targets[c.relations[0]]
-		if next := (rowChange{c, t}); names == nil && (t == nil || c.operation == truncateOperation || next.isLeftToCopy()) {
+		if next := (rowChange{c, t}); !isTruncation && (t == nil || next.isLeftToCopy()) {
 			continue
-		} else if names == nil && !next.needsOwnStatement() {
+		} else if !isTruncation && !next.needsOwnStatement() {
 			if len(shared) > 0 && shared[0].firesTriggers() != next.firesTriggers() {
 				if err := flush(); err != nil {
 					return err
@@ -200,8 +196,8 @@ func (w *worker) applyChanges(changes []change) error {
 			continue
 		}
 		err := flush()
-		if err == nil && names != nil {
-			err = describeFailure(c, w.truncate(names, c.restartsSequences))
+		if err == nil && isTruncation {
+			err = describeFailure(c, w.applyTruncation(c, targets))
 		} else if err == nil {
 			err = describeFailure(c, w.applyGroup([]rowChange{{c, t}}))
 		}
@@ -210,14 +206,6 @@ func (w *worker) applyChanges(changes []change) error {
 		}
 	}
 	return flush()
-}
-
-func (w *worker) truncate(names []string, restartsSequences bool) error {
-	statement := "TRUNCATE " + strings.Join(names, ", ")
-	if restartsSequences {
-		statement += " RESTART IDENTITY"
-	}
-	return w.runStatement(statement)
 }
 
 func (w *worker) applyOrBisect(changes []rowChange) error {

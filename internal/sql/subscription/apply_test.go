@@ -340,6 +340,26 @@ func TestResumedCopyRecognizesRowsThatFiredTriggersMeanwhile(t *testing.T) {
 	}
 }
 
+func TestTruncationCascadesToPartitionsAndPendingTables(t *testing.T) {
+	runWithFixture(t, oneRegion, func(f *fixture) {
+		f.executeOnBoth("CREATE TABLE parent (id int PRIMARY KEY)", "CREATE TABLE child (id int REFERENCES parent) PARTITION BY LIST (id)",
+			"CREATE TABLE leaf PARTITION OF child DEFAULT")
+		f.execute(f.subscriber, createSubscription+withoutCopy)
+		const insertRows = "INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)"
+		f.applyTogether(insertRows, "TRUNCATE parent CASCADE", insertRows)
+
+		f.execute(f.subscriber, "ALTER SUBSCRIPTION s DISABLE")
+		f.executeOnBoth("CREATE TABLE pending (id int REFERENCES parent)")
+		f.execute(f.subscriber, "ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+		f.applyTogether("TRUNCATE parent CASCADE", "INSERT INTO parent VALUES (2); INSERT INTO pending VALUES (2)")
+		f.waitUntilApplied("parent", "child", "pending")
+
+		f.execute(f.subscriber, "CREATE TABLE unpublished (id int REFERENCES parent)")
+		f.execute(f.publisher, "TRUNCATE parent CASCADE")
+		f.waitForFailure("cannot truncate a table referenced in a foreign key constraint")
+	})
+}
+
 func TestTableWithoutColumns(t *testing.T) {
 	runWithFixture(t, oneRegion, func(f *fixture) {
 		f.execute(f.publisher, "CREATE TABLE t (); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t SELECT FROM generate_series(1, 2)")

@@ -100,12 +100,9 @@ func (w *worker) removePartialCopy(ctx context.Context, table *schema.Table) err
 
 // isShared reports whether another subscription can write rows of table.
 func (w *worker) isShared(table *schema.Table) bool {
-	containsTable := func(outer, inner *schema.Table) bool {
-		return outer.OID == inner.OID || slices.ContainsFunc(w.catalog.ListDescendants(outer), func(t *schema.Table) bool { return t.OID == inner.OID })
-	}
 	for _, other := range w.catalog.ListSubscriptions() {
 		for i := 0; i < len(other.Tables) && other.OID != w.subscription.OID; i++ {
-			if written := w.catalog.GetTable(other.Tables[i].Table); written != nil && (containsTable(written, table) || containsTable(table, written)) {
+			if written := w.catalog.GetTable(other.Tables[i].Table); written != nil && (w.containsTable(written, table) || w.containsTable(table, written)) {
 				return true
 			}
 		}

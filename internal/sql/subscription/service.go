@@ -50,8 +50,8 @@ type Session interface {
 	// FinishWrites must precede COMMIT. It fires the deferred triggers, and moves the children of region_from to their parents.
 	// It returns the tables that have got orphans.
 	FinishWrites() (orphanTables []schema.OID, err error)
-	// TruncateAlone empties table, which is a quoted name, whatever references it.
-	TruncateAlone(table string) error
+	// TruncateAlone runs TRUNCATE with arguments, whatever references those tables.
+	TruncateAlone(arguments string) error
 	// Copy runs a COPY FROM STDIN of input.
 	Copy(statement string, input io.Reader) error
 	// RunInTransaction runs body as a statement of the open transaction, which then depends on the descriptor oid.
