@@ -1,6 +1,6 @@
 # A cascading truncation stopped a subscription
 
-**Symptom.** Found by a model, in 1 of 31 random runs with PostgreSQL 15 as the publisher. `TRUNCATE parent CASCADE` disabled the subscription with
+**Symptom.** Found by a model, in 2 of 54 random runs with PostgreSQL 15 as the publisher. `TRUNCATE parent CASCADE` disabled the subscription with
 `cannot truncate a table referenced in a foreign key constraint`, again after each `ENABLE`. `SKIP` would have kept the old rows.
 
 **Cause.** The publisher names the partitions of a child but not their parent, whose own foreign key then refused the statement. The first guess was another trigger,

@@ -36,7 +36,7 @@ type tableBuilder struct {
 func (s *statement) editTable(original *schema.Table) *tableBuilder {
 	return &tableBuilder{statement: s, original: original, table: schema.Clone(original),
 		fillDefaults: map[kvrow.ColumnID]string{}, generations: map[kvrow.ColumnID]*pg_query.Node{},
-		change:       schema.Change{Conversions: map[kvrow.ColumnID]string{}, Sequences: map[kvrow.ColumnID]*schema.Table{}}}
+		change: schema.Change{Conversions: map[kvrow.ColumnID]string{}, Sequences: map[kvrow.ColumnID]*schema.Table{}}}
 }
 
 // buildTable returns the builder of a table from startRelation, which foreign keys can then name.
