@@ -23,7 +23,7 @@ func prepareInner(outer *prepared, query *pg_query.Node) (*prepared, error) {
 	inner := &statement{tokenCount: source.tokenCount, statistics: source.statistics}
 	inner.Statement = executor.Statement{
 		Statement:      parse.Statement{Node: query, Source: source.Source, MaxStaleness: source.MaxStaleness},
-		StalenessBound: source.StalenessBound, IsInner: true, History: source.History,
+		StalenessBound: source.StalenessBound, IsInner: true, Outer: &source.Statement, History: source.History,
 	}
 	return &prepared{text: outer.text, statement: inner}, nil
 }

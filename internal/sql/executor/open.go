@@ -44,6 +44,9 @@ func (x *Executor) Open(query Query, bind Binder) (*Plan, []types.Value, error) 
 		}
 		switch effects := plan.Effects | arguments.getEffects(); {
 		case (effects^expected)&startEffects != 0, effects.Has(NeedsFreshReads) && start.Staleness > 0:
+			if query.Outer != nil {
+				query.Outer.innerEffects.Store(new(effects)) // A retry must not discard its transaction, which has its history.
+			}
 			if expected = effects; t.Request.IsSingleStatement {
 				t.DiscardTxn()
 			}

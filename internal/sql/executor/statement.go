@@ -18,7 +18,9 @@ type Statement struct {
 	// StalenessBound is that of the hint, if there is one.
 	StalenessBound time.Duration
 	// IsInner marks the query within a utility statement or a routine, which another node cannot find by its text.
-	IsInner   bool
+	IsInner bool
+	// Outer, unless nil, is that utility statement. It outlasts this one, which each attempt creates anew.
+	Outer     *Statement
 	Variables plan.Variables
 	// HasBoundCalls is that of plan.Environment.
 	HasBoundCalls bool
@@ -28,6 +30,8 @@ type Statement struct {
 
 	// plans is immutable, newest first.
 	plans atomic.Pointer[[]*Plan]
+	// innerEffects, unless nil, are those of the last mispredicted plan of a statement whose Outer is this one.
+	innerEffects atomic.Pointer[Effects]
 }
 
 // Query is a Statement as one caller runs it.
@@ -47,6 +51,8 @@ func (q Query) PredictEffects() Effects {
 		return q.LatestPlan.Effects
 	} else if plans := q.plans.Load(); plans != nil {
 		return (*plans)[0].Effects
+	} else if q.Outer != nil && q.Outer.innerEffects.Load() != nil {
+		return *q.Outer.innerEffects.Load()
 	}
 	return findSyntacticEffects(q.Statement)
 }

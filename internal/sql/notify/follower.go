@@ -103,8 +103,9 @@ func (f *follower) applyResponse(ctx context.Context, response pollResponse) {
 	if ctx.Err() != nil { // A later follower of peer may fetch the same entries.
 		return
 	}
+	settled := settledTopics{}
 	for _, received := range response.entries {
-		h.deliverLocked(received)
+		h.deliverLocked(received, settled)
 		after = received.time
 	}
 	h.trimInboxLocked()

@@ -100,11 +100,11 @@ func NewHub(config Config) *Hub {
 
 // publishLocked takes the arguments of BeginCommit and Commit.Finish.
 func (h *Hub) publishLocked(notifications []Notification, isUncertain bool) {
-	now := h.config.Clock.Now()
+	now, settled := h.config.Clock.Now(), settledTopics{}
 	for _, notification := range notifications {
 		published := entry{Notification: notification, time: max(now, h.outbox.getLatestTime()+1), isUncertain: isUncertain}
 		h.outbox.addEntry(published)
-		h.deliverLocked(published)
+		h.deliverLocked(published, settled)
 	}
 	h.outbox.trimEntries(func(_ int, oldest entry) bool { return now.Sub(oldest.time) > outboxRetention })
 	h.trimInboxLocked()
@@ -118,16 +118,28 @@ func (h *Hub) wakePollsLocked() {
 	}
 }
 
-func (h *Hub) deliverLocked(received entry) {
-	index, hasReceiver := h.inbox.getEnd(), false
-	for listener := range h.listeners[topic{received.Database, received.Channel}] {
-		switch {
-		case !listener.acceptsLocked(received, index):
-		case received.isUncertain:
-			listener.failLocked(newLossError("The outcome of a transaction that notified the channel is unknown."))
-		default:
-			listener.markPendingLocked(index)
-			hasReceiver = true
+// settledTopics belongs to one hold of the hub's mutex, in which the entries arrive in time order. It has the topics whose
+// listeners are all pending or have failed, and tells whether one is pending. Further entries need not visit them.
+type settledTopics map[topic]bool
+
+func (h *Hub) deliverLocked(received entry, settled settledTopics) {
+	index, subscribed := h.inbox.getEnd(), topic{received.Database, received.Channel}
+	hasReceiver, isSettled := settled[subscribed]
+	if !isSettled || hasReceiver && received.isUncertain {
+		hasReceiver, isSettled = false, true
+		for listener := range h.listeners[subscribed] {
+			switch {
+			case !listener.acceptsLocked(received, index):
+				isSettled = isSettled && listener.hasFailed
+			case received.isUncertain:
+				listener.failLocked(newLossError("The outcome of a transaction that notified the channel is unknown."))
+			default:
+				listener.markPendingLocked(index)
+				hasReceiver = true
+			}
+		}
+		if isSettled {
+			settled[subscribed] = hasReceiver
 		}
 	}
 	if hasReceiver {
