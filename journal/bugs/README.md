@@ -384,6 +384,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | The leader locks the first free row of many candidates |
+| [`COPY` of a query that writes starved](copy-of-writing-query-starves.md) | The outer statement remembers the query's effects |
+| [A large `NOTIFY` delayed all others](notifications-times-listeners.md) | A batch visits each listener once |
 | [A queue stayed collapsed after a burst](queue-collapses-after-burst.md) | The leader passes locked rows; spans of deleted rows anywhere in a scan |
 | [Long transactions multiplied the cost of every flush](pins-multiply-flush-cost.md) | A step visits only its own rows; pins share snapshots |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |

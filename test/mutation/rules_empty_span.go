@@ -13,6 +13,8 @@ var emptySpanMutations = []mutation{
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "max(last.since, next.since)", "last.since"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if f.emptySince > timestamp {", "if false {"},
 	{"kv/mvcc", emptySpanTest, "kv/mvcc/read.go", "probe.LastChange = max(probe.LastChange, fetched.emptySince)", ""},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "if known.since > after {", "if false {"},
+	{"kv/mvcc", emptySpanTest, "kv/mvcc/empty_span.go", "*lastChange = max(*lastChange, known.since)", ""},
 	{"kv/regional", "TestStaleScanSkipsNoRowThatWasDeletedAfterItsTimestamp", "kv/replica/read.go",
 		"r.fetched.SetSkipLimit(timestamp)", ""},
 	{"kv/regional", "TestStaleScanSkipsNoLaterDeletionAfterItsOwnTryOutdatedTheFetch", "kv/mvcc/empty_span.go",

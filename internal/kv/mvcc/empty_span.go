@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -159,6 +160,37 @@ func (f *Fetched) fetchSegments(
 		f.builder.remainingRows = max(f.builder.remainingRows, minRowsAfterEmptySpan)
 	}
 	return f.fetchSegment(reader, &cursor, overlays)
+}
+
+// listHistoriesOutsideEmptySpans iterates over the histories in span, except some that have no intent and no version above
+// after. Unless lastChange is nil, it raises that to the timestamp of their newest version at least.
+func (t *Table) listHistoriesOutsideEmptySpans(span kvkey.Span, after hlc.Timestamp, lastChange *hlc.Timestamp) iter.Seq[*history] {
+	return func(yield func(*history) bool) { t.scanOutsideEmptySpans(span, after, lastChange, yield) }
+}
+
+func (t *Table) scanOutsideEmptySpans(span kvkey.Span, after hlc.Timestamp, lastChange *hlc.Timestamp, yield func(*history) bool) {
+	if spans := t.emptySpans.listSpans(); len(spans) > 0 && !span.IsPoint() {
+		first, end := spans.selectOverlapping(span)
+		for _, known := range spans[first:end] {
+			if known.since > after {
+				continue
+			} else if lastChange != nil {
+				*lastChange = max(*lastChange, known.since)
+			}
+			var leading kvkey.Span
+			if leading, _, span = span.Cut(known.Span); !leading.IsEmpty() {
+				for row := range t.listHistories(leading, false) {
+					if !yield(row) {
+						return
+					}
+				}
+			}
+			if span.IsEmpty() {
+				return
+			}
+		}
+	}
+	t.listHistories(span, false)(yield)
 }
 
 // SetSkipLimit lets f skip only the rows that were deleted by timestamp, which is at most that of the next Scan. It makes f

@@ -145,6 +145,26 @@ func (q *queueModel) checkRandomPage(t *testing.T) {
 	}
 }
 
+// checkRandomValidation compares FindNextChange and Inspect of a span with those of its keys, which skip nothing.
+func (q *queueModel) checkRandomValidation(t *testing.T) {
+	first := q.random.IntN(queueKeyCount)
+	end, after := first+1+q.random.IntN(queueKeyCount-first), q.now-hlc.Timestamp(q.random.IntN(10))*bucketWidth
+	span, expectedNext := kvkey.Span{Start: newKey(first), End: newKey(end)}, hlc.MaxTimestamp
+	actual := Probe{Columns: kvrow.AllColumns, Timestamp: after}
+	expected := actual
+	for index := first; index < end; index++ {
+		expectedNext = min(expectedNext, q.table.FindNextChange(kvkey.Span{Start: newKey(index)}, kvrow.AllColumns, after))
+		q.table.Inspect(kvkey.Span{Start: newKey(index)}, &expected)
+	}
+	if next := q.table.FindNextChange(span, kvrow.AllColumns, after); next > expectedNext {
+		t.Fatalf("keys %d to %d: the next change above %d is at %d, expected %d", first, end, after, next, expectedNext)
+	}
+	q.table.Inspect(span, &actual)
+	if actual.LastChange < expected.LastChange || actual.Blocker != expected.Blocker || actual.MetGlobalIntent != expected.MetGlobalIntent {
+		t.Fatalf("keys %d to %d: got the probe %+v, expected %+v", first, end, actual, expected)
+	}
+}
+
 func TestScansThatSkipEmptySpansMatchModel(t *testing.T) {
 	const seedCount, stepCount = 20, 400
 	skipCount := 0
@@ -158,6 +178,7 @@ func TestScansThatSkipEmptySpansMatchModel(t *testing.T) {
 			q.applyRandomChange(t)
 			q.checkRandomPage(t)
 			q.checkRandomPage(t)
+			q.checkRandomValidation(t)
 		}
 		skipCount += q.skipCount
 	}
@@ -244,9 +265,11 @@ func TestDequeueVisitsFewDeletedRows(t *testing.T) {
 		locked := map[string]bool{}
 		for count := range rowCount {
 			number := count
-			if now = now.Add(interval); test.pushesRows {
+			if now = now.Add(interval); test.pushesRows && count%2 == 0 {
 				number += rowCount
 				installNumberedRow(table, number, now-1)
+			} else if test.pushesRows {
+				number = rowCount - 1 - count/2
 			} else if test.reverse {
 				number = rowCount - 1 - count
 			}
@@ -264,6 +287,13 @@ func TestDequeueVisitsFewDeletedRows(t *testing.T) {
 			} else {
 				table.Install([]protocol.Write{{Key: key, Changed: kvrow.AllColumns}}, now, now)
 			}
+		}
+		validatedCount := 0
+		for range table.listHistoriesOutsideEmptySpans(kvkey.PrefixSpan(newBenchmarkKey(1, 0)[:kvkey.IndexPrefixLength]), now, nil) {
+			validatedCount++
+		}
+		if validatedCount > rowCount/10 {
+			t.Errorf("%s: a validation visits %d deleted rows, expected at most %d", name, validatedCount, rowCount/10)
 		}
 		if cost.pageCount > maxPagesPerDequeue*rowCount || cost.historyCount > test.maxRowsPerDequeue*rowCount {
 			t.Errorf("%s: a scan read %d pages and %d deleted rows on average, expected at most %d and %d",

@@ -124,7 +124,7 @@ func (t *Table) FindNextChangeOfRead(read *protocol.Read, after hlc.Timestamp) h
 	}
 	next = t.findNextRunChange(read.Span, read.Columns, after)
 	matcher := versionMatcher{table: t, predicate: read.Predicate}
-	for row := range t.listHistories(read.Span, false) {
+	for row := range t.listHistoriesOutsideEmptySpans(read.Span, after, nil) {
 		if !row.mayChangeAbove(read.Columns, after) {
 			continue
 		}
@@ -150,7 +150,7 @@ func (t *Table) SplitReads(reads []protocol.Read, rowLimit int) (first, rest []p
 		if read.Predicate == "" {
 			continue
 		}
-		for row := range t.listHistories(read.Span, false) {
+		for row := range t.listHistoriesOutsideEmptySpans(read.Span, read.Timestamp, nil) {
 			if !row.mayChangeAbove(read.Columns, read.Timestamp) {
 				continue
 			} else if rowLimit--; rowLimit >= 0 {

@@ -148,7 +148,7 @@ func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOr
 // changes above GetThreshold.
 func (t *Table) FindNextChange(span kvkey.Span, columns kvrow.ColumnSet, after hlc.Timestamp) hlc.Timestamp {
 	next := t.findNextRunChange(span, columns, after)
-	for row := range t.listHistories(span, false) {
+	for row := range t.listHistoriesOutsideEmptySpans(span, after, nil) {
 		next = min(next, row.findNextChange(columns, after))
 		if oldest := row.intents.findOldest(columns); oldest != nil {
 			next = min(next, oldest.intent.Timestamp)
