@@ -15,10 +15,12 @@ func TestCopyOfWritingQueryDoesNotStarve(t *testing.T) {
 	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
 		client, writer := cluster.Connect(1), cluster.Connect(1)
 		servertest.Execute(t, client, `CREATE TABLE orders (id int PRIMARY KEY);
-			CREATE TABLE credit AS SELECT 1 AS amount;
-			CREATE TABLE options (name text PRIMARY KEY) WITH (home_region = 'us-west', read_replicas = 0);
+			CREATE TABLE credit (id int PRIMARY KEY, amount int);
+			INSERT INTO credit VALUES (1, 1);
+			CREATE TABLE options (name text PRIMARY KEY) WITH (home_region = 'us-west');
 			CREATE FUNCTION place_order() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-				INSERT INTO orders SELECT amount FROM credit;
+				IF (SELECT amount FROM credit WHERE id = 1) <= 0 THEN RAISE 'no credit'; END IF;
+				INSERT INTO orders VALUES (1);
 				PERFORM FROM options WHERE name = 'currency';
 			END $$;
 			SET statement_timeout = '3s'`)
@@ -26,7 +28,7 @@ func TestCopyOfWritingQueryDoesNotStarve(t *testing.T) {
 		var isStopped atomic.Bool
 		writers.Go(func() {
 			for ; !isStopped.Load(); time.Sleep(30 * time.Millisecond) {
-				if _, err := writer.Exec(t.Context(), "UPDATE credit SET amount = amount + 1"); err != nil {
+				if _, err := writer.Exec(t.Context(), "UPDATE credit SET amount = amount + 1 WHERE id = 1"); err != nil {
 					t.Errorf("the writer failed: %v", err)
 				}
 			}
