@@ -38,3 +38,31 @@ func TestS32SortedBuildFollowsWritesAfterItsSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestS32UniqueIndexIsBuiltWhileASecondRegionOpens(t *testing.T) {
+	for write, expectedCode := range map[string]string{
+		"INSERT INTO t SELECT 'us-west', 0, -15000 WHERE NOT EXISTS (SELECT FROM t WHERE id = 0)": pgerrcode.UniqueViolation,
+		"DELETE FROM t WHERE id % 100 = (SELECT min(id) FROM t)":                                  "",
+	} {
+		t.Run(write[:6], func(t *testing.T) {
+			runOnSlowCluster(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}, 30, func(t *testing.T, c *slowCluster) {
+				writer := c.Connect(1)
+				servertest.Execute(t, writer, "SELECT regionsql.add_region('us-west')")
+				outcome := startStatement(c.Connect(1), "CREATE UNIQUE INDEX by_code ON t (code)")
+				c.waitForJob(writer, time.Minute, "state = 'running'")
+				c.AddNode("us-west")
+				servertest.WaitUntilTrue(t, writer, time.Minute, "SELECT state = 'open' FROM regionsql.regions WHERE region = 'us-west'")
+				c.waitForJob(writer, 0, "state = 'running'")
+				for range 10 { // Some fall between the read of a row and the commit of its entry.
+					servertest.Execute(t, writer, write)
+					time.Sleep(time.Second)
+				}
+				if expectCode(t, outcome, expectedCode); expectedCode == "" {
+					// Each insert does nothing if the index still has the entry of a deleted row.
+					servertest.Execute(t, writer, "INSERT INTO t SELECT 'us-east', n, -n FROM generate_series(1, $1::int) n ON CONFLICT (code) DO NOTHING", c.rowCount)
+					servertest.WaitUntilTrue(t, writer, 0, "SELECT count(*) = $1 FROM t WHERE id + code = 0", c.rowCount)
+				}
+			})
+		})
+	}
+}

@@ -476,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A lagging archive omitted a region that was added and dropped meanwhile](archive-omits-dropped-region.md) | A region gets its stream until it has left the topology |
 | [A change of the parent ended a partition's own `ttl` or its exemption](partition-loses-own-ttl.md) | Each difference from the parent is recorded |
 | [A subscription that was restored into its own cluster could be enabled](restored-subscription-is-enabled.md) | A restore clears its cluster |
+| [A second region that opened during a unique index build corrupted the index](region-add-breaks-unique-index-build.md) | Whether a build is sorted no longer depends on the regions |
 | [A restore succeeded without the rows that a region had lost](restore-outlives-its-region.md) | A recovery or drop of a region fails the restores into it |
 | [No restore from the archive of a large schema worked](archive-of-large-schema.md) | The schema in the record of the job is compressed |
 | [A recovery did not list the rows that violate a domain](recovery-omits-domains.md) | The check runs the validated constraints of domains |

@@ -129,7 +129,7 @@ func (m *Manager) runOnlineChange(ctx context.Context, job *jobs.Execution) erro
 	pgerror.Must(job.ProcessSpans(ctx, jobs.Pass{
 		Spans: listRowSpans(source, m.getRegions(catalog)), IsReadOnly: !change.WritesRows,
 		LockTimeout: time.Duration(change.LockTimeoutNanoseconds), StartsOnGateway: drawsSequenceValues(source),
-		IsSorted: len(change.ForeignKeys) == 0 && len(dml.ListSortedIndexes(source, m.getRegions(catalog))) > 0,
+		IsSorted: len(change.ForeignKeys) == 0 && dml.CanSortEntries(source, m.getRegions(catalog)),
 	}))
 	return m.config.Sessions.RunRequest(ctx, change.Session, m.loadCatalog(ctx, job), change.Statement,
 		func(request *Request) error {

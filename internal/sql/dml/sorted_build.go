@@ -10,9 +10,19 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-// ListSortedIndexes returns the indexes that source.Change builds from sorted entries, and whose writers therefore keep
-// a deletion log (S32). That is all of its new indexes, or none.
-func ListSortedIndexes(source *schema.Table, regions []string) (indexes []*table.Index) {
+// ListSortedIndexes returns the indexes that a job of any release may build from sorted entries for source.Change, and whose
+// writers therefore keep a deletion log (S32). That is all of its new indexes, or none.
+func ListSortedIndexes(source *schema.Table, regions []string) []*table.Index {
+	return listSortedIndexes(source, regions, len(schema.ListRegionNames(regions)) > 1)
+}
+
+// CanSortEntries reports whether the job of source.Change builds ListSortedIndexes from sorted entries. Unlike in release
+// 0.4.0, the result is the same for any number of regions, because that can change while the job runs.
+func CanSortEntries(source *schema.Table, regions []string) bool {
+	return len(listSortedIndexes(source, regions, true)) > 0
+}
+
+func listSortedIndexes(source *schema.Table, regions []string, hasSeveralRegions bool) (indexes []*table.Index) {
 	change := source.Change
 	if change == nil || len(change.Fill) > 0 || source.Locality.Kind == schema.Global {
 		return nil
@@ -21,8 +31,7 @@ func ListSortedIndexes(source *schema.Table, regions []string) (indexes []*table
 		if source.HasStorage(index.StorageID) {
 			continue
 		}
-		needsOtherHomes := index.Unique && index.SpansHomes && len(index.Layout.Homes) > 1 &&
-			!isUniqueWithinHome(source, change.Target.Indexes[i])
+		needsOtherHomes := index.Unique && index.SpansHomes && hasSeveralRegions && !isUniqueWithinHome(source, change.Target.Indexes[i])
 		if index.IsPrimary() || needsOtherHomes {
 			return nil
 		}
