@@ -69,8 +69,16 @@ type Store interface {
 }
 
 // ForwardHandler executes a statement that another gateway shipped here. It commits only with a Receipt for origin.
-// isReceiptRefused stands for ErrReceiptRefused.
-type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) (response []byte, isReceiptRefused bool)
+type ForwardHandler func(ctx context.Context, origin ForwardOrigin, request []byte) ForwardResult
+
+// ForwardResult is the result of a ForwardHandler.
+type ForwardResult struct {
+	Response []byte
+	// IsReceiptRefused stands for ErrReceiptRefused. The gateway then sends the statement again.
+	IsReceiptRefused bool
+	// LockWait is how long the statement has waited for locks, which a refusal must not count as unavailability.
+	LockWait time.Duration
+}
 
 // Session runs one transaction at a time, from one goroutine at a time. After a 40001, 40P01 or 53400, a
 // transaction that begins with the same statement counts as the retry: it keeps its age, and does not starve.

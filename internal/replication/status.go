@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/clusterid"
@@ -84,10 +85,15 @@ func (g *Group) getStatus() GroupStatus {
 
 // Drain transfers the leadership of every group that has another voter, and makes this node decline
 // transfers and follower leases from now on. It returns once no such group is led here, and no leader would wait for
-// a lease of this node.
+// a lease of this node. A global leader also stays until every gateway knows its successor: a commit that it refuses
+// is sent again at once, whereas one that it leaves unanswered needs an abort record.
 func (m *Manager) Drain(ctx context.Context) error {
 	m.lock()
 	m.isDraining = true
+	var refusalDuration time.Duration
+	if g := m.groups[clusterid.GlobalGroup]; g != nil && g.getLeadership() != nil {
+		refusalDuration = transferRoundTrips * g.member.getMaxRoundTrip()
+	}
 	m.mu.Unlock()
 	for {
 		statuses := m.GetStatus()
@@ -95,6 +101,7 @@ func (m *Manager) Drain(ctx context.Context) error {
 			return s.Role == RoleLeader && len(s.Voters) > 1
 		})
 		if index < 0 {
+			_ = ctxtime.Sleep(ctx, refusalDuration) // The leaderships have moved, so the end of ctx is no failure.
 			m.awaitFollowerLeases(ctx)
 			return nil
 		}

@@ -51,6 +51,7 @@ type connection struct {
 	// Calls through oldCallID were sent at least two keepalive intervals ago.
 	oldCallID atomic.Uint64
 	keepaliveState
+	replyBacklog replyBacklog
 
 	mutex           sync.Mutex
 	stream          *stream             // nil until the handshake is complete

@@ -88,7 +88,11 @@ func (c *connection) readFrame(reader *bufio.Reader) (header, []byte, error) {
 	payload := make([]byte, h.payloadBytes)
 	c.isInPartialFrame.Store(true)
 	defer c.isInPartialFrame.Store(false)
-	_, err = io.ReadFull(reader, payload)
+	if h.kind == kindReply && h.payloadBytes >= minBacklogReplyBytes {
+		_, err = io.ReadFull(&backlogReader{reader, c, h.timestamp}, payload)
+	} else {
+		_, err = io.ReadFull(reader, payload)
+	}
 	return h, payload, err
 }
 

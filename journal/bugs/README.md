@@ -295,7 +295,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A surviving voter prevented a rollback](surviving-voter-prevents-rollback.md) | The rollback reads a read replica instead |
 | [Variants had replaced the scenarios of the loss simulation](loss-variants-replaced-scenarios.md) | Each seed runs both |
 | [A range move blocked writers behind one open reservation](move-blocks-writers.md) | The freeze waits for earlier prepares; partly open |
-| [The pages of a slow scan counted as unavailability](scan-work-counts-as-unavailability.md) | Late pages count only if the home fails too; partly open |
+| [The pages of a slow scan counted as unavailability](scan-work-counts-as-unavailability.md) | Late pages count only if the home fails too |
 | [An early pause of its node failed a backup](early-pause-fails-backup.md) | A backup waits for its pin |
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
@@ -542,3 +542,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
 | [Stored text changed its meaning with a table or type](stored-names-rebind.md) | A change compares the bindings before and after, and spells the earlier ones out |
 | [A cascading truncation stopped a subscription](truncation-stops-subscription.md) | Only a child outside the publisher's statement refuses it |
+| [A healthy cluster counted progress as unavailability](progress-counted-as-unavailability.md) | Scans, large replies and planned transfers give evidence of progress |

@@ -13,4 +13,4 @@ In two alternating runs on an overloaded machine, 7 of 89 and 1 of 92 scans fail
 A trace at a load average of 127 on 32 cores showed both. The three abandoned attempts of a first page used up to 240 ms, which a page from the home does not refund. A later page took over 345 ms at the home.
 Smaller pages after a late one were considered from reading, and not built: on a node whose every page is late, they would slow the scan as much as they shrink.
 
-**Test.** `TestLateScanPagesCountOnlyIfTheFallbackFails`. `faults/scan-work-counts-as-unavailability.py` shows the remainder on a loaded machine.
+**Test.** `TestLateScanPagesCountOnlyIfTheFallbackFails`. The remainder [was fixed later](progress-counted-as-unavailability.md).

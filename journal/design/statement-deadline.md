@@ -28,3 +28,22 @@ Cancelling waiters at the leader was the alternative, but the leader does not kn
 
 `go test ./test/integration -run UnavailableTimeout`, in virtual time, requires `58R01` within 0.3 s of the timeout, also after
 12 dependent remote reads. Four constants and four retry loops are gone.
+
+## Evidence of progress
+
+Elapsed time cannot separate work from an outage, and [four false refusals](../bugs/progress-counted-as-unavailability.md) came from trying. The rule is now that
+time counts unless there is evidence of progress. The gateway looks for it only once an attempt is late or refused, so an ordinary request pays nothing.
+
+| Delay | Evidence | Counts |
+| --- | --- | --- |
+| A large scan at another node | That node answers a probe: a goroutine is running a scan at this snapshot | Not at all |
+| Large replies ahead on the link | The age of the frame whose bytes are arriving | Not at all |
+| A planned change of the global leader | A live node refuses while the gateway's global log is still closed ahead | Like a round trip, for up to 2 s |
+
+Each piece of evidence expires by itself. A scan that waits for a log has no goroutine, a backlog grows only while bytes arrive, and after a failure the log lags within about 170 ms.
+
+| Not built | Reason |
+| --- | --- |
+| A reachable node counts as working | A read that waits for a commit in doubt would have no bound, and a cut would be refused up to 1.7 s late. |
+| The replica ends its own waits, so that silence is work | A timer for each waiting read, and nearly every fresh remote read waits. |
+| A probe for lookups, to excuse retransmissions | A stalled lookup [must count](../bugs/late-refusal-after-slow-read.md), or a statement of five succeeds after its timeout. So heavy loss [still refuses long statements](../bugs/packet-loss-refuses-long-statement.md): no rule can both count and excuse the same delays. |

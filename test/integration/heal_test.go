@@ -1,16 +1,12 @@
 package integration
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
@@ -103,9 +99,8 @@ func TestRegionalLeaderWithoutAQuorumReleasesItsCallers(t *testing.T) {
 	})
 }
 
-// Some of the commits still wait for their announcements at the old leader when a timeout of 500 ms ends. Those may
-// be refused, but not late. A timeout of 2 s outlasts the transfer, so it allows no error.
-func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
+// Some of the commits still wait for their announcements at the old leader when a timeout of 500 ms ends.
+func TestTransferOfTheGlobalLeadershipCausesNoRefusal(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const shortTimeout = 500 * time.Millisecond
@@ -119,12 +114,8 @@ func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
 			servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = '%v'", shortTimeout))
 			insertOnce := func() {
 				startTime := time.Now()
-				_, err := connection.Exec(t.Context(), insertPrice, index)
-				elapsed := time.Since(startTime)
-				refusal, _ := errors.AsType[*pgconn.PgError](err)
-				isRefused := refusal != nil && refusal.Code == pgerror.RegionUnavailable
-				if err != nil && (!isRefused || elapsed > 2*shortTimeout) {
-					t.Errorf("node %d: error %v after %v, expected 58R01 within %v", node, err, elapsed, 2*shortTimeout)
+				if _, err := connection.Exec(t.Context(), insertPrice, index); err != nil {
+					t.Errorf("node %d: error %v after %v", node, err, time.Since(startTime))
 				}
 			}
 			clients.Go(func() {
@@ -136,6 +127,7 @@ func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
 		}
 		warmUpProbes(prices)
 		cluster.GetServer(1).Drain(t.Context())
+		cluster.Kill(1)
 		time.Sleep(3 * time.Second)
 		clients.Wait()
 		prices.expectMaxLatency("inserts", 2500*time.Millisecond)

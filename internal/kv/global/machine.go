@@ -200,6 +200,7 @@ func (m *Machine) StartLeading(hlc.Timestamp) {
 
 // StopLeading implements replica.Machine.
 func (m *Machine) StopLeading() {
+	m.RefuseUntakenProposals() // An unknown outcome would cost each an abort record.
 	lost := m.EndLeadership()
 	for _, command := range lost {
 		if commit, isCommit := command.(*commitCommand); isCommit && commit.intent != nil {

@@ -101,6 +101,8 @@ type Host struct {
 
 	versionBudget, lockBudget *memory.Budget
 
+	scans runningScans
+
 	deadlocks [scopeCount]deadlockScope
 	// secondaryIndexes is the argument of SetSecondaryIndexes.
 	secondaryIndexes atomic.Pointer[changelog.IndexSet]

@@ -41,8 +41,8 @@ func (h *Host) runRetries(retries []func()) {
 // retryRead is replica.Config.RetryRead. It keeps storage reads and large scans out of the apply loop.
 func (r *Replica) retryRead(read *replica.Read) {
 	switch {
-	case isLargeScan(read.Request):
-		go r.runRead(read)
+	case protocol.IsLargeScan(read.Request):
+		r.host.scans.startScan(read.Request, func() { r.runRead(read) })
 	case read.IsFetched():
 		r.runRead(read)
 	default:
@@ -92,7 +92,13 @@ func (r *Replica) waitForHorizonLocked(read *replica.Read, awaited *horizon, tar
 	isNear := target.Sub(awaited.Get()) < maxAwaitedLag+2*r.host.Clock.MaxOffset()
 	if isNear && read.Request.OldestTimestamp == 0 {
 		read.BeginWait(protocol.LagWait)
-		isWaiting := awaited.wait(target, func() { r.runRead(read) })
+		isWaiting := awaited.wait(target, func() {
+			if protocol.IsLargeScan(read.Request) {
+				r.retryRead(read)
+			} else {
+				r.runRead(read)
+			}
+		})
 		if isWaiting {
 			return nil
 		}

@@ -39,8 +39,8 @@ func (h *Host) handleWithReuse(newRequest func() protocol.Request, methods ...tr
 			if len(caller.Payload) <= maxInlineRequestBytes {
 				call.pool = pool
 			}
-			if isLargeScan(call.request) {
-				go h.serve(call.request, call)
+			if protocol.IsLargeScan(call.request) {
+				h.scans.startScan(call.request.(*protocol.ReadRequest), func() { h.serve(call.request, call) })
 			} else {
 				h.serve(call.request, call)
 			}
@@ -58,19 +58,6 @@ func (c *remoteCall) decodeRequest(method transport.Method, payload []byte) erro
 		c.payload = nil // The lock table keeps the keys.
 	}
 	return err
-}
-
-// maxInlineCursors is the number of first pages that a read may ask for without getting a goroutine. A lookup
-// join sends a few, and each returns a few rows.
-const maxInlineCursors = 8
-
-func isLargeScan(request protocol.Request) bool {
-	read, isRead := request.(*protocol.ReadRequest)
-	if !isRead || len(read.Cursors) == 0 {
-		return false
-	}
-	cursorCount, limit := len(read.Cursors), read.Cursors[0].Limit
-	return limit > protocol.MaxInlineScanRows || cursorCount*limit > maxInlineCursors*protocol.MaxInlineScanRows
 }
 
 // Respond implements protocol.Responder. The caller must not use c afterwards.

@@ -112,7 +112,7 @@ func (s *Store) Forward(
 	if handler == nil {
 		handler = s.getHandler(s.region)
 	}
-	response, _ := handler(ctx, kv.ForwardOrigin{}, encodeRequest()) // This store fences no request.
+	response := handler(ctx, kv.ForwardOrigin{}, encodeRequest()).Response // This store fences no request.
 	return response, nil
 }
 

@@ -63,6 +63,8 @@ const (
 	// MethodReserveLockTurn takes the key of a row that the lock budget has refused. It returns the time until the
 	// reserved turn, or nothing. It is sent from cluster version 6 on.
 	MethodReserveLockTurn
+	// MethodProbeScan takes a ScanProbe. It is sent from cluster version 6 on.
+	MethodProbeScan
 	transactionMethodLimit
 )
 

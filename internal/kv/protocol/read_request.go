@@ -223,3 +223,23 @@ func (r *ReadRequest) Spans(yield func(kvkey.Span) bool) {
 		}
 	}
 }
+
+// maxInlineCursors is the number of first pages that a read may ask for without getting a goroutine. A lookup
+// join sends a few, and each returns a few rows.
+const maxInlineCursors = 8
+
+// IsLargeScan reports whether request needs enough work to get a goroutine of its own.
+func IsLargeScan(request Request) bool {
+	read, isRead := request.(*ReadRequest)
+	if !isRead || len(read.Cursors) == 0 {
+		return false
+	}
+	cursorCount, limit := len(read.Cursors), read.Cursors[0].Limit
+	return limit > MaxInlineScanRows || cursorCount*limit > maxInlineCursors*MaxInlineScanRows
+}
+
+// ScanProbe asks a node whether it is running a large scan at Timestamp. The reply is empty unless it is.
+type ScanProbe struct{ Timestamp hlc.Timestamp }
+
+// Code implements codec.Message.
+func (p *ScanProbe) Code(c *codec.Codec) { codec.Int(c, &p.Timestamp) }

@@ -50,6 +50,23 @@ func (l *proposalLog) listUnapplied() []Proposal {
 	return append(proposals, l.open...)
 }
 
+// RefuseUntakenProposals may directly precede EndLeadership. It answers NotLeader instead of Unknown for the proposals
+// that replication has not taken, which no log can contain.
+func (s *State) RefuseUntakenProposals() {
+	refuse := func(proposals []Proposal) {
+		for i := range proposals {
+			if responder := proposals[i].Responder; responder != nil {
+				proposals[i].Responder = nil
+				s.Refuse(responder, protocol.NotLeader)
+			}
+		}
+	}
+	for _, entry := range s.Leader.log.sealed {
+		refuse(entry.proposals)
+	}
+	refuse(s.Leader.log.open)
+}
+
 func (l *proposalLog) add(proposal Proposal) {
 	l.openData = EncodeCommand(l.openData, proposal.Command)
 	l.open = append(l.open, proposal)

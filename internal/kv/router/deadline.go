@@ -31,7 +31,7 @@ const (
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
-// Failed attempts, backoffs and reported lag use it. Lock waits and work do not.
+// Failed attempts, backoffs and reported lag use it. Lock waits and progress (progress.go) do not.
 type statementDeadline struct {
 	timeout time.Duration
 	// used points to ownUsed unless the caller keeps the sum across attempts of the statement.
@@ -39,6 +39,8 @@ type statementDeadline struct {
 	ownUsed kv.UnavailableTime
 	// throttledSince is zero unless a leader throttled the latest attempt.
 	throttledSince time.Time
+	// transferSince is zero unless a transfer of the global leadership caused the failure of the latest attempt.
+	transferSince time.Time
 	// deferredWait is the time of the current call's late scan pages. It counts only if the fallback fails too.
 	deferredWait time.Duration
 }
@@ -60,8 +62,16 @@ func (d *statementDeadline) getRemaining() time.Duration {
 	return d.timeout - d.used.Total
 }
 
+func (d *statementDeadline) isInTransfer() bool {
+	return !d.transferSince.IsZero() && time.Since(d.transferSince) < maxTransferDuration
+}
+
 // addWait counts a wait that has just ended.
 func (d *statementDeadline) addWait(wait time.Duration) {
+	if d.isInTransfer() {
+		d.addRoundTrip(wait)
+		return
+	}
 	isThrottled := !d.throttledSince.IsZero() && time.Since(d.throttledSince) < maxThrottleDuration
 	if wait > 0 && !isThrottled {
 		d.used.Total += wait
@@ -114,7 +124,7 @@ func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOpti
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
 	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
-	var hasFailed, hasLatePage, isThrottled bool
+	var hasFailed, hasLatePage, isThrottled, isTransferring bool
 	for _, c := range calls {
 		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
 		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
@@ -127,36 +137,44 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		}
 		if s.isLatePage(c) {
 			hasLatePage = true
+		} else if s.isRefusedByTransfer(c) {
+			isTransferring = true
 		} else {
 			hasFailed = hasFailed || c.hasFailed()
 		}
 		isThrottled = isThrottled || c.Response.Status == protocol.Throttled
 	}
 	s.stats.LockWait += lockWait
+	duration := s.measureTimeWithoutProgress(calls, startedAt)
 	d := &s.deadline
 	if isThrottled {
 		d.throttledSince = cmp.Or(d.throttledSince, startedAt)
 	} else {
 		d.throttledSince = time.Time{}
 	}
-	if hasFailed {
+	if isTransferring && !hasFailed {
+		d.transferSince = cmp.Or(d.transferSince, time.Now())
+	} else {
+		d.transferSince = time.Time{}
+	}
+	if hasFailed || isTransferring {
 		if options.GetLockGrantTime != nil {
 			if grantedAt := options.GetLockGrantTime(); !grantedAt.Before(startedAt) {
 				lockWait = min(lockWait, grantedAt.Sub(startedAt))
 			}
 		}
-		d.addWait(d.deferredWait + time.Since(startedAt) - lockWait)
+		d.addWait(d.deferredWait + duration - lockWait)
 		d.deferredWait = 0
 		return
 	}
 	if hasLatePage {
-		d.deferredWait += time.Since(startedAt) - lagWait
+		d.deferredWait += max(duration-lagWait, 0)
 		d.addWait(lagWait)
 		return
 	}
 	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
 	if areLookups := s.areRemoteLookups(calls); areLookups || handshakeWait > 0 {
-		networkDelay := max(time.Since(startedAt)-lockWait-lagWait-roundTrip, 0)
+		networkDelay := max(duration-lockWait-lagWait-roundTrip, 0)
 		handshakeDelay := min(networkDelay, handshakeWait)
 		roundTrip += handshakeDelay
 		if areLookups {
@@ -180,9 +198,14 @@ func (s *Session) areRemoteLookups(calls []*Call) bool {
 }
 
 // isLatePage reports whether c's attempt is a scan that a nearby replica is probably still working on: those replicas
-// have served the statement before, so they do not lag. The fallback to a reachable home bounds such attempts.
+// have served the statement before, so they do not lag, or that one is too busy to answer a probe. The fallback to a
+// reachable home bounds such attempts.
 func (s *Session) isLatePage(c *Call) bool {
-	if c.Nearby == nil || !c.IsUnanswered() || s.stats.ReplicaHomes&(1<<c.Home) == 0 {
+	if c.Nearby == nil || !c.IsUnanswered() {
+		return false
+	}
+	isBusy := s.progress.probe != nil && !s.progress.isScanDenied
+	if !isBusy && s.stats.ReplicaHomes&(1<<c.Home) == 0 {
 		return false
 	}
 	read, isRead := c.Request.(*protocol.ReadRequest)

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -34,6 +35,7 @@ func startRouter(t *testing.T, network *memnet.Network, getStatus func(clusterid
 		Regions: []string{"us-east", "us-west", "eu-west"},
 		Groups:  map[clusterid.GroupID]*topology.Group{testGroup: {Voters: voters}},
 	}
+	directory = directory.Merge(&topology.ClusterVersion{Version: 1, Active: clusterversion.Version6})
 	router := New(Config{
 		Node: 1, Region: 1, Clock: config.Clock,
 		Transport:     transporttest.StartWithConfig(t, network, 1, config),

@@ -44,6 +44,7 @@ type Session struct {
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
+	progress     attemptProgress
 	lockTimeout  time.Duration
 	stats        *kv.Stats
 	backOffCount int
@@ -125,7 +126,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		}
 		s.StartCalls(calls)
 		if attempt == 0 && s.areServedInline(calls) {
-			s.deadline.throttledSince = time.Time{}
+			s.deadline.throttledSince, s.deadline.transferSince = time.Time{}, time.Time{}
 			s.transaction.SetPartitioned(false)
 			s.endLockRequest()
 			return nil
@@ -134,6 +135,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		if attempt == 0 && s.admission != nil {
 			s.beginCountedCalls(calls, startedAt)
 		}
+		s.progress = attemptProgress{}
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
 		}
@@ -202,6 +204,9 @@ func (s *Session) BackOff(ctx context.Context, home clusterid.RegionID) error {
 func (s *Session) waitBeforeRetry(ctx context.Context, home clusterid.RegionID, attempt int) error {
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
 	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
+	if s.deadline.isInTransfer() {
+		delay = min(delay, s.deadline.getRemaining()/4)
+	}
 	if 2*delay >= s.deadline.getRemaining() {
 		return s.failAsUnavailable(home)
 	}
@@ -325,7 +330,7 @@ func (s *Session) pickNode(c *Call) clusterid.RegionID {
 			// Every replica has been late, so the handshake for a fallback starts now.
 			r.Transport.Connect(r.FindLeader(c.Group), transport.Foreground)
 		}
-		if c.node = c.Nearby.pickNext(); c.node != 0 {
+		if c.node = c.Nearby.pickNext(s.deadline.getRemaining() - min(s.deadline.timeout/2, maxFallbackReserve)); c.node != 0 {
 			return r.Region
 		}
 		c.Nearby = nil
@@ -353,10 +358,15 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			if waitsForLocks {
 				timeout, err = s.checkLockWait(startedAt)
 			} else {
+				s.collectProbe(startedAt)
 				timeout = s.getResponseTimeout(c, options, startedAt)
 			}
 			if err != nil {
 				return err
+			}
+			isProbeNext := !waitsForLocks && timeout > minProbeDelay && s.shouldProbe(c)
+			if isProbeNext {
+				timeout = min(max(timeout/probeDelayDivisor, minProbeDelay), maxProbeDelay)
 			}
 			leaderReplaced := s.router.watchLeader(c.Group, c.node)
 			if s.responded.WaitOrCancel(ctx, leaderReplaced, timeout) {
@@ -371,7 +381,9 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			case <-leaderReplaced:
 				c.abandonAttempt()
 			default:
-				if !waitsForLocks && !s.maybeCancelHedge(c) {
+				if isProbeNext {
+					s.sendProbe(c)
+				} else if !waitsForLocks && !s.maybeCancelHedge(c) && !s.updateReplyBacklog(c, startedAt) {
 					c.abandonAttempt()
 				}
 			}
@@ -384,7 +396,7 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 func (s *Session) getResponseTimeout(c *Call, options CallOptions, startedAt time.Time) time.Duration {
 	deadline := options.Deadline
 	if deadline.IsZero() {
-		deadline = startedAt.Add(s.deadline.getRemaining())
+		deadline = startedAt.Add(s.progress.getDuration() + s.deadline.getRemaining())
 	}
 	if c.Nearby != nil && c.Nearby.hedgeAt.Before(deadline) {
 		deadline = c.Nearby.hedgeAt

@@ -226,8 +226,8 @@ func TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord(t *testing.T) {
 
 func TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, _ kv.ForwardOrigin, request []byte) ([]byte, bool) {
-			return request, false
+		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, _ kv.ForwardOrigin, request []byte) kv.ForwardResult {
+			return kv.ForwardResult{Response: request}
 		})
 		c.logs[clusterid.GlobalGroup].setStalled(true, 4)
 		c.begin(1).put(newKey(kvkey.UnleasedGlobal, "sequence"), 1).commit()

@@ -37,10 +37,10 @@ func (g *Gateway) runForwarded(caller transport.Request) {
 		response.Status = protocol.NotReady
 	default:
 		origin := kv.ForwardOrigin{Group: request.Group, ID: kv.ForwardID{Gateway: caller.From, SentAt: request.SentAt}}
-		if reply, isReceiptRefused := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); isReceiptRefused {
-			response = protocol.Response{Status: protocol.NotReady}
+		if result := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); result.IsReceiptRefused {
+			response = protocol.Response{Status: protocol.NotReady, LockWait: result.LockWait}
 		} else {
-			response = protocol.Response{Rows: []kvrow.Row{reply}}
+			response = protocol.Response{Rows: []kvrow.Row{result.Response}}
 		}
 		if g.ctx.Err() != nil {
 			response.Status = protocol.Unknown // The shutdown may have interrupted a commit, whose receipt is more precise.

@@ -26,9 +26,9 @@ func TestLargeReadDoesNotBreakTheConnection(t *testing.T) {
 			c.expectCode(writer.Put(key, row, kvrow.AllColumns), "")
 			writer.commit()
 
-			c.nodes[1].gateway.SetForwardHandler(func(context.Context, kv.ForwardOrigin, []byte) ([]byte, bool) {
+			c.nodes[1].gateway.SetForwardHandler(func(context.Context, kv.ForwardOrigin, []byte) kv.ForwardResult {
 				time.Sleep(time.Second)
-				return nil, false
+				return kv.ForwardResult{}
 			})
 			forwarded := startOperation(func() error {
 				_, err := c.nodes[2].gateway.Forward(c.Context(), &kv.ForwardError{Key: key}, kv.StatementOptions{}, func() []byte { return nil })

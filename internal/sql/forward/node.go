@@ -50,17 +50,17 @@ func NewNode(ctx context.Context, executors *executor.Node, locks *sessionlock.M
 func (n *Node) WaitForTasks() { n.background.Wait() }
 
 // Serve implements kv.ForwardHandler. The request's timeout and the end of ctx interrupt it.
-func (n *Node) Serve(ctx context.Context, origin kv.ForwardOrigin, request []byte) (response []byte, isReceiptRefused bool) {
+func (n *Node) Serve(ctx context.Context, origin kv.ForwardOrigin, request []byte) kv.ForwardResult {
 	w, ok := n.workers.Get().(*worker)
 	if !ok {
 		w = newWorker(n)
 	}
 	stop := context.AfterFunc(ctx, w.decline)
-	response, isReceiptRefused = w.serveRequest(origin, request)
+	result := w.serveRequest(origin, request)
 	if stop() && w.isReusable() {
 		n.workers.Put(w)
 	}
-	return response, isReceiptRefused
+	return result
 }
 
 // cancelQuery does not wait. Should its request reach a later query of the session instead, that query continues at

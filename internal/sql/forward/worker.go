@@ -58,23 +58,23 @@ func newWorker(node *Node) *worker {
 func (w *worker) isReusable() bool { return !w.hasTimerFired && w.executor.Context.Ctx.Err() == nil }
 
 // serveRequest returns the encoded response to an encoded request, unless that must be sent again.
-func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (reply []byte, isReceiptRefused bool) {
+func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (result kv.ForwardResult) {
 	t := w.executor.Txn
 	w.receipt = kv.Receipt{Group: origin.Group, Requests: append(w.receipt.Requests[:0], origin.ID)}
 	if err := w.runRequest(encoded); err != nil {
 		t.RollBack()
 		w.recordError(err)
-		isReceiptRefused = errors.Is(err, kv.ErrReceiptRefused)
+		result.IsReceiptRefused = errors.Is(err, kv.ErrReceiptRefused)
 	}
-	if reply = w.receipt.Result; reply == nil {
-		reply = w.encodeResponse()
+	if result.Response = w.receipt.Result; result.Response == nil {
+		result.Response = w.encodeResponse()
 	}
-	t.EndRequest()
+	result.LockWait = t.EndRequest().LockWait
 	t.Sequences.Discard()
 	clear(w.parameters)
 	w.request, w.response, w.statement, w.plan = request{}, response{}, nil, nil
 	w.receipt.Result = nil
-	return reply, isReceiptRefused
+	return result
 }
 
 func (w *worker) encodeResponse() []byte {
