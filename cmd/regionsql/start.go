@@ -77,6 +77,8 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&config.SingleNode, "single-node", false, "form a cluster of one node, without init")
 	flags.DurationVar(&o.maxClockOffset, "max-clock-offset", server.DefaultMaxClockOffset,
 		"bound on the difference between any two nodes' clocks; the same on every node")
+	flags.BoolVar(&config.DetectsSuspensions, "detect-suspensions", false,
+		"let a neighbour confirm the clock of each fresh read; for machines that can be paused with all their clocks")
 	flags.Var((*byteSize)(&config.CacheBytes),
 		"cache-size", "memory for cached data; a quarter of a dedicated machine's is suitable")
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")

@@ -303,6 +303,9 @@ type Txn interface {
 	// CheckSchemaUse fails with 40001 if the deferred move of a RefreshedSnapshot would change a part of the schema
 	// that the SchemaUser has used. It includes CheckStatement.
 	CheckSchemaUse(ctx context.Context) error
+	// ConfirmSnapshot precedes the first output that depends on a fresh snapshot. It waits until another node has shown
+	// that the snapshot's clock was not suspended (S2). A fixed or pinned snapshot and a Commit without writes include it.
+	ConfirmSnapshot(ctx context.Context) error
 	// OpenReadView returns what the current statement sees, so that it can continue during later ones. It needs
 	// a FixedSnapshot, unless the statement reads no rows.
 	OpenReadView() ReadView

@@ -65,6 +65,8 @@ type Config struct {
 	ReadKernelClockError func() hlc.KernelError
 
 	Clock *hlc.Clock
+	// DetectsSuspensions is that of transport.Config.
+	DetectsSuspensions bool
 	// Scheduler runs the connections on event loops. Without one, each is a goroutine.
 	Scheduler *eventloop.Scheduler
 	// MeasureBusyTime, unless nil, is for admission control. A meter has one caller, so it is not that of Placement.

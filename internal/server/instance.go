@@ -104,7 +104,7 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	n.transport = transport.New(transport.Config{
 		Clock: n.Clock, Network: n.Network, TLS: peerTLS, Resolve: n.resolveNode, Logger: n.Logger,
 		GetRegion: n.getMemberRegion, MeasureBusyTime: n.Placement.MeasureBusyTime, Scheduler: n.Scheduler,
-		Versions: n.ClusterVersions,
+		Versions: n.ClusterVersions, DetectsSuspensions: n.DetectsSuspensions,
 	})
 	n.serveHTTP(opened.http)
 	if err := n.restoreIdentity(); err != nil {

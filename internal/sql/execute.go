@@ -132,6 +132,9 @@ func (s *Session) attemptStep(st *step) error {
 	if err == nil {
 		err = s.txn.Schema.CheckUse()
 	}
+	if err != nil || !s.commitsAfter(st) {
+		err = s.txn.ConfirmOutcome(err)
+	}
 	if err == nil {
 		err = s.finishStatement(st, outcome)
 	}
@@ -154,6 +157,10 @@ func (s *Session) dispatchStep(st *step) (_ completion, err error) {
 	return s.runPlanned(st, st.prepared, st.parameters)
 }
 
+func (s *Session) commitsAfter(st *step) bool {
+	return st.isLast && s.txn.GetPhase() == sqltxn.Implicit
+}
+
 // finishStatement commits before it writes the command tag, so that a client never sees both the
 // tag and the failure of a single-statement transaction.
 func (s *Session) finishStatement(st *step, outcome completion) error {
@@ -162,7 +169,7 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 			return err
 		}
 	}
-	if st.isLast && s.txn.GetPhase() == sqltxn.Implicit {
+	if s.commitsAfter(st) {
 		if err := s.commitTransaction(); err != nil {
 			return err
 		}

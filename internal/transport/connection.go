@@ -62,14 +62,20 @@ type connection struct {
 	writing         bool
 	isFlushDeferred bool // flushDeferred will be called
 	corked          bool // a batch of replies is under way, and its sender flushes after it
-	calls           map[uint64]completion
+	calls           map[uint64]pendingCall
 	lastCallID      uint64
 	writtenCallID   uint64 // later calls were never passed to the stream
 }
 
+type pendingCall struct {
+	done completion
+	// lastClockCheck is the latest check that began before the call.
+	lastClockCheck ClockCheck
+}
+
 func (t *Transport) newConnection(remote clusterid.NodeID) *connection {
 	c := &connection{transport: t, remote: remote, traffic: t.getTrafficCounters(remote),
-		done: make(chan struct{}), calls: make(map[uint64]completion)}
+		done: make(chan struct{}), calls: make(map[uint64]pendingCall)}
 	c.deferredFlush = c.flushDeferred
 	return c
 }
@@ -155,7 +161,7 @@ func (c *connection) sendRequest(method Method, payload []byte, done completion)
 		return 0
 	}
 	c.lastCallID = callID
-	c.calls[callID] = done
+	c.calls[callID] = pendingCall{done, ClockCheck(c.transport.clockChecker.lastBegun.Load())}
 	c.scheduleFlushAndUnlock()
 	return callID
 }
@@ -195,13 +201,13 @@ func (c *connection) appendFrameLocked(h header, payload []byte) error {
 	return nil
 }
 
-// takeCall unregisters a call and returns its completion, or nil if it has ended.
-func (c *connection) takeCall(callID uint64) completion {
+// takeCall unregisters a call and returns it, or the zero value if it has ended.
+func (c *connection) takeCall(callID uint64) pendingCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	done := c.calls[callID]
+	call := c.calls[callID]
 	delete(c.calls, callID)
-	return done
+	return call
 }
 
 func (c *connection) setCorked(corked bool) {
@@ -278,11 +284,11 @@ func (c *connection) close(cause error) {
 	if s != nil {
 		s.close()
 	}
-	for callID, done := range calls {
+	for callID, call := range calls {
 		if callID > writtenCallID {
-			done(nil, markNotSent(err))
+			call.done(nil, markNotSent(err))
 		} else {
-			done(nil, err)
+			call.done(nil, err)
 		}
 	}
 }

@@ -143,7 +143,9 @@ func (t *Transport) runHeartbeats() {
 		} else if !trusted && wasTrusted {
 			t.config.Logger.Warn("not serving until peers confirm the clock", "error", clock.Check())
 		}
-		wasTrusted = trusted
+		if wasTrusted = trusted; !trusted {
+			t.clockChecker.voidChecks()
+		}
 		usedCount = t.monitorPeers(trusted, usedCount)
 		t.checkConnections()
 		t.updateSlowness()

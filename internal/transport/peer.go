@@ -44,6 +44,8 @@ type peer struct {
 	nextStripe       atomic.Uint32
 	unreachable      atomic.Bool // on the direct link
 	roundTrip        atomic.Int64
+	// lossCheck is the ClockCheck that began when the peer last became unreachable.
+	lossCheck atomic.Uint64
 	// hasRoundTripRisen is set while the latest measurement is far above roundTrip.
 	hasRoundTripRisen atomic.Bool
 	// sinceReply bounds the time since the last reply. It advances with the heartbeat ticks.
@@ -226,6 +228,9 @@ func (p *peer) markReachable() {
 // whose retransmission timer has backed off.
 func (p *peer) markUnreachable(cause error) {
 	p.replied.Store(false)
+	if !p.unreachable.Load() {
+		p.lossCheck.Store(uint64(p.transport.BeginClockCheck()))
+	}
 	if !p.unreachable.Swap(true) && p.transport.ctx.Err() == nil {
 		p.transport.config.Logger.Warn("peer is unreachable", "peer", p.node, "error", cause)
 	}

@@ -138,13 +138,19 @@ func (c *connection) completeCall(h header, payload []byte, timestampErr error) 
 			setFlag(&c.peer.answeredCall)
 		}
 	}
-	switch done := c.takeCall(h.callID); {
+	call := c.takeCall(h.callID)
+	switch done := call.done; {
 	case done == nil:
 	case h.kind == kindRejection:
 		done(nil, markNotSent(fmt.Errorf("node %d rejected it: %s", c.remote, payload)))
 	case timestampErr != nil:
 		done(nil, fmt.Errorf("reply from node %d: %w", c.remote, timestampErr))
 	default:
+		// The reply to a heartbeat has no timestamp. That of a distant peer is too old to show a short suspension.
+		checker := &c.transport.clockChecker
+		if uint64(call.lastClockCheck) > checker.lastConfirmed.Load() && h.timestamp != 0 && c.peer != nil && c.peer.isNeighbour() {
+			checker.confirmThrough(call.lastClockCheck)
+		}
 		done(payload, nil)
 	}
 }

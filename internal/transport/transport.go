@@ -94,6 +94,10 @@ type Config struct {
 	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration
 	Logger          *slog.Logger
+	// DetectsSuspensions enables the checks of clock_check.go. They keep a machine whose clocks all stopped from giving a
+	// stale fresh read, and suit virtual machines that are paused without a step of their wall clock. They are off by
+	// default, because with 1 ms between zones they take reads beyond 5 ms at p99 (journal/design/suspension-check.md).
+	DetectsSuspensions bool
 	// Versions defaults to clusterversion.Supported.
 	Versions clusterversion.Range
 }
@@ -119,6 +123,7 @@ type Transport struct {
 	pacer           writePacer
 	loopback        loopbackQueue
 	latency         latencyMonitor
+	clockChecker    clockChecker
 	openConnections sync.Map // the established connections between members, as keys
 	active          activeConnections
 	tickCount       atomic.Uint64 // of the heartbeat goroutine

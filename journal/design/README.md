@@ -47,6 +47,7 @@
 | [Fresh remote reads without waiting out the skew](clock-bounds.md) | Measured offsets in place of the configured bound |
 | [Detecting a bad clock](clock-monitor.md) | How a node notices that its own clock is wrong |
 | [Using the time daemon's error bound](clock-error-bound.md) | When a node refuses service, and why two clock faults have no fix |
+| [Confirming each fresh read's clock](suspension-check.md) | It detects a suspension, and misses the objective of local reads |
 | [Write-ahead log](write-ahead-log.md) | The cost of a sync, and recovery after a failed one |
 | [Pacing and paths of replication](replication-pacing.md) | Batching proposals, and the routes of the log |
 | [Catching up, joining, and detecting an older disk](replica-recovery.md) | One way for every kind of replica to catch up |

@@ -62,7 +62,7 @@ Either narrows the undetected range from half a round trip to the link's asymmet
 
 Both pairs of histories are valid, but only under the premise that a read sends no message at all. For the drift of a region nothing less than a WAN round trip would help, so that argument holds.
 
-**The suspension of one machine has a fix, which is not built.** Its peers in the region have correct clocks. A fresh read could wait for a reply from one of them to a request that was sent after the read began.
+**The suspension of one machine has [a fix](suspension-check.md).** Its peers in the region have correct clocks. A fresh read could wait for a reply from one of them to a request that was sent after the read began.
 The read would stay in its region, so this does not give up local reads. It costs each fresh read a round trip between zones, and cannot help a node that is alone in its region.
 
 The stale period also lasts beyond the node's first read. In the expected-failure test, a read 150 ms after the links returned was stale, and one after 300 ms was refused.

@@ -23,5 +23,6 @@ var clockMutations = []mutation{
 	{"hlc", "TestS2QuorumOfTwoStartsUnlessTheThirdClockMayServe", "hlc/monitor.go", "return mayAgreeWith(c.samples[member])", "return false"},
 	{"server", "TestS2RestartedQuorumYieldsToTheOnlyServingClock", "hlc/monitor.go", "clockCount = 0", "clockCount = 1"},
 	{"server", "TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock", "hlc/bounds.go", "s.spread.Above+", ""},
+	{"server", "TestS2SuspendedNodeGivesNoStaleRead", "kv/txn/snapshot.go", "t.snapshot.clockCheck = host.Transport.BeginClockCheck()", ""},
 	{"hlc", "TestS2ClockConfirmedWithoutQuorumIsValidatedAgain", "hlc/monitor.go", "c.state != stateTrusted || c.isProvisional", "c.state != stateTrusted"},
 }

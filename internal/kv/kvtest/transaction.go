@@ -455,6 +455,8 @@ func (t *transaction) meetSnapshotRequirement(ctx context.Context) error {
 	return t.RequireSnapshot(ctx, requirement)
 }
 
+func (t *transaction) ConfirmSnapshot(context.Context) error { return nil }
+
 func (t *transaction) CheckSchemaUse(context.Context) error { return t.discardError }
 
 func (t *transaction) ExceedsStaleness(bound time.Duration) bool {

@@ -23,6 +23,9 @@ func (t *transaction) Commit(ctx context.Context) error {
 	// A bulk transaction locks spans, which only a prepare can verify.
 	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.locks.hasRequested || t.reads.hasDeferredConditions()
 	if !needsPrepares {
+		if err := t.ConfirmSnapshot(ctx); err != nil {
+			return err
+		}
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err
 		}

@@ -93,6 +93,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	if avoidsUncertainty && t.statement.MaxStaleness == 0 && t.snapshot.timestamp == 0 {
 		now = limit
 	}
+	t.snapshot.clockCheck = host.Transport.BeginClockCheck()
 	isProvisional := !t.gateway.isClockConfirmed(now) // The move below may wait for the confirmation.
 	var err error
 	if t.snapshot.timestamp == 0 {
@@ -217,6 +218,7 @@ func (t *transaction) commitWaitForReads(ctx context.Context) error {
 	if t.snapshot.isStale() {
 		return nil
 	}
+	t.pollClockCheck()
 	return t.gateway.awaitAllClocks(ctx, t.reads.newestGlobalChange)
 }
 

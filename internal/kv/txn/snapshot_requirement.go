@@ -48,6 +48,9 @@ func (t *transaction) RequireSnapshot(ctx context.Context, requirement kv.Snapsh
 		if err := t.prepareToRead(ctx, true); err != nil {
 			return err
 		}
+		if err := t.ConfirmSnapshot(ctx); err != nil {
+			return err
+		}
 		return t.pinSnapshot(ctx)
 	}
 	return nil
@@ -59,6 +62,9 @@ func (t *transaction) fixSnapshot(ctx context.Context) error {
 		return kv.ErrRestartStatement // The client is about to see rows that rest on a guess.
 	}
 	if err := t.prepareToRead(ctx, false); err != nil {
+		return err
+	}
+	if err := t.ConfirmSnapshot(ctx); err != nil {
 		return err
 	}
 	if t.activeView != nil && t.snapshot.isRefreshDeferred() {

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/transport"
 )
 
 // snapshotState says what a snapshot guarantees. It only advances:
@@ -56,6 +57,8 @@ type snapshot struct {
 	refreshTarget hlc.Timestamp
 	// newerSchemaTimestamp, if it is above timestamp, is where that move would have found another schema.
 	newerSchemaTimestamp hlc.Timestamp
+	// clockCheck is that of the reading from which uncertaintyLimit comes, or zero once it has passed.
+	clockCheck transport.ClockCheck
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
 	wasStale bool
 	// wasRefreshed is set by refreshSnapshot.

@@ -1,6 +1,7 @@
 package sqltxn
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -81,6 +82,16 @@ func (t *Transaction) BeginStatement(start StatementStart) error {
 		return t.checkSharedSnapshot(start.Staleness)
 	}
 	return err
+}
+
+// ConfirmOutcome precedes the report of a statement that has ended with err, or nil, and has not committed. It returns
+// the error to report, since an error can depend on the snapshot too.
+func (t *Transaction) ConfirmOutcome(err error) error {
+	c := t.execution
+	if !t.HasSnapshot() || err != nil && (errors.Is(err, kv.ErrRestartStatement) || c.Ctx.Err() != nil) {
+		return err
+	}
+	return cmp.Or(c.Txn.ConfirmSnapshot(c.Ctx), err)
 }
 
 // checkSharedSnapshot enforces bound on a snapshot that cannot move. pg_dump and the initial copy of a slot are exempt,
