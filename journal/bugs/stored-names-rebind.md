@@ -17,14 +17,15 @@
 
 **Fix.** The planner reports what each name denotes (`plan.Binding`). A change of columns compiles each unquoted body of its database before and after.
 If the bindings differ, it stores the body with parameters as `$n`, qualified columns and expanded stars, and compares again. If they still differ, it is refused.
-Views that expand a record get the same rewrite. A body that did not compile before blocks nothing. Generation expressions are bound after the last column.
+A view that expands a record of the row type gets that rewrite before the change, since its later column aliases would prevent a comparison.
+The first version rewrote only views whose text was unchanged; 4 of 400 random cases then still differed from PostgreSQL. A body that did not compile before blocks nothing. Generation expressions are bound after the last column.
 The validation of a body needs no arbiter index, and `pg_depend` lists the keys that a body may need.
 
 Spelling the names out at `CREATE` was rejected: it would not protect the routines of earlier releases, and would change every printed definition.
 
 **Cost.** Each change of columns compiles the unquoted bodies of its database at least twice. Changes that PostgreSQL refuses for such a body are now refused too.
 
-**Remaining.** A generated column that an earlier release stored unbound must be added again. A view is not rewritten for a function's result if the same statement also rewrites it for the table itself.
-`ADD COLUMN` is refused, unlike in PostgreSQL, if it would capture a whole-row name or an output name in `GROUP BY` of a body.
+**Remaining.** A generated column that an earlier release stored unbound must be added again.
+`ADD COLUMN` is refused, unlike in PostgreSQL, if it would capture a whole-row name or an output name in `GROUP BY`, or extend a `*` over repeated names.
 
 **Tests.** `stored_names.sql` in `internal/sql/routine/testdata` and its `portable` directory; `TestDumpKeepsRoutinesTriggersAndPartitions`.

@@ -47,6 +47,7 @@ func (s *statement) alterComposite(alter *pg_query.AlterTableStmt) {
 		case pg_query.AlterTableType_AT_AddColumn:
 			definition := command.Def.GetColumnDef()
 			requireUnusedColumnName(b.table, definition.Colname)
+			s.spellOutExpandingViews(b.table)
 			s.setAttributeType(appendColumn(b.table, schema.Column{Name: definition.Colname}), definition)
 		case pg_query.AlterTableType_AT_AlterColumnType:
 			s.setAttributeType(resolveColumn(b.table, command.Name), command.Def.GetColumnDef())

@@ -62,6 +62,9 @@ func (s *statement) propagateFields(original, relation *schema.Table) {
 		s.requireUnindexedRowType(relation)
 		s.checkExpandingViews(relation)
 	}
+	if s.hasChangedFields(relation.OID) {
+		s.rejectCapturedNames(original, relation)
+	}
 	for _, old := range oldFields {
 		switch column := relation.GetColumn(kvrow.ColumnID(old.ID)); {
 		case column == nil:
@@ -159,7 +162,7 @@ func (s *statement) listFieldUses(user schema.Descriptor, tree *pg_query.Node) m
 	return uses
 }
 
-// checkExpandingViews keeps the meaning of the views that expand a record, or rejects the change of the columns of relation.
+// checkExpandingViews rejects a change of the columns of relation that would shift those of a view.
 func (s *statement) checkExpandingViews(relation *schema.Table) {
 	for _, user := range s.listPossibleFieldUsers() {
 		view, original := s.editor.GetTable(user.GetObject().OID), s.base.GetTable(user.GetObject().OID)
@@ -167,9 +170,7 @@ func (s *statement) checkExpandingViews(relation *schema.Table) {
 			continue
 		}
 		query := pgerror.Must(parse.ParseOne(original.Query)).Node
-		if !mayExpandRecord(query) {
-			continue
-		} else if view = s.preserveViewBindings(view); !slices.ContainsFunc(slices.Collect(maps.Keys(s.listFieldUses(view, query))),
+		if !mayExpandRecord(query) || !slices.ContainsFunc(slices.Collect(maps.Keys(s.listFieldUses(view, query))),
 			func(use plan.FieldUse) bool { return use.TypeOID == schema.GetRowTypeOID(relation.OID) }) {
 			continue
 		}

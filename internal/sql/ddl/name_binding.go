@@ -1,12 +1,14 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -36,14 +38,14 @@ func bindTree(root *pg_query.Node, environment *plan.Environment, compile func(*
 
 // hasSameMeaning takes another tree of the same text.
 func (t boundTree) hasSameMeaning(other boundTree, comparesStars bool) bool {
-	isStar := map[proto.Message]bool{}
+	mayDiffer := map[proto.Message]bool{}
 	for _, node := range parse.ListNodes[*pg_query.Node](t.root) {
-		if !comparesStars && plan.IsStar(node) {
-			isStar[node.GetColumnRef()], isStar[node.GetAIndirection()] = true, true
+		if mayDiffer[node.GetRangeFunction()] = true; !comparesStars && plan.IsStar(node) {
+			mayDiffer[node.GetColumnRef()], mayDiffer[node.GetAIndirection()] = true, true
 		}
 	}
 	return slices.EqualFunc(parse.ListNodes[proto.Message](t.root), parse.ListNodes[proto.Message](other.root), func(a, b proto.Message) bool {
-		return isStar[a] || t.bindings[a].HasSameMeaning(other.bindings[b])
+		return mayDiffer[a] || t.bindings[a].HasSameMeaning(other.bindings[b])
 	})
 }
 
@@ -128,7 +130,13 @@ func (t boundTree) expandStars(message proto.Message, inputCount int) {
 // expandStar returns value itself unless that is a star whose columns have unique names.
 func (t boundTree) expandStar(value *pg_query.Node, inputCount int) (columns []*pg_query.Node) {
 	selectFields := func(record *pg_query.Node, path []*pg_query.Node, binding plan.Binding) {
+		isUsed := map[string]bool{}
 		for _, field := range binding.Columns {
+			if isUsed[field.Name] {
+				columns = nil
+				return
+			}
+			isUsed[field.Name] = true
 			selection := &pg_query.A_Indirection{Arg: record, Indirection: append(slices.Clip(path), pg_query.MakeStrNode(field.Name))}
 			columns = append(columns, &pg_query.Node{Node: &pg_query.Node_AIndirection{AIndirection: selection}})
 		}
@@ -159,23 +167,57 @@ func (s *statement) hasChangedFields(oid schema.OID) bool {
 		})
 }
 
-// preserveViewBindings spells out the names in view if the statement has changed their meaning, but not its text.
-func (s *statement) preserveViewBindings(view *schema.Table) *schema.Table {
-	bindQuery := func(catalog *schema.Catalog) (tree boundTree, err error) {
-		query := pgerror.Must(parse.ParseOne(view.Query)).Node
-		tree = bindTree(query, s.newStoredEnvironment(catalog), func(environment *plan.Environment) {
-			_, err = plan.Compile(environment, query, nil)
-		})
-		return tree, err
+// bindStoredQuery returns the query text of a view with its bindings in catalog, which are incomplete after an error.
+func (s *statement) bindStoredQuery(catalog *schema.Catalog, text string) (tree boundTree, err error) {
+	query := pgerror.Must(parse.ParseOne(text)).Node
+	tree = bindTree(query, s.newStoredEnvironment(catalog), func(environment *plan.Environment) {
+		_, err = plan.Compile(environment, query, nil)
+	})
+	return tree, err
+}
+
+// listExpandingViews returns the views from before the statement that may expand a record.
+func (s *statement) listExpandingViews() (views []*schema.Table) {
+	for _, user := range s.listPossibleFieldUsers() {
+		view, isRelation := user.(*schema.Table)
+		if isRelation && view.HasQuery() && s.base.GetTable(view.OID) != nil && mayExpandRecord(pgerror.Must(parse.ParseOne(view.Query)).Node) {
+			views = append(views, view)
+		}
 	}
-	if view.Query != s.base.GetTable(view.OID).Query {
-		return view
+	return views
+}
+
+// spellOutExpandingViews precedes a new column name in relation. It concerns the views that expand a record of its row
+// type, such as the result of a function, since those have no use of relation that could get column aliases.
+func (s *statement) spellOutExpandingViews(relation *schema.Table) {
+	isOwnField := func(column plan.BoundColumn) bool { return column.Field.TypeOID == schema.GetRowTypeOID(relation.OID) }
+	for _, view := range s.listExpandingViews() {
+		if view.Query != s.base.GetTable(view.OID).Query || view.OID == relation.OID {
+			continue
+		}
+		tree, err := s.bindStoredQuery(s.base, view.Query)
+		if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(tree.bindings)), func(binding plan.Binding) bool {
+			return slices.ContainsFunc(binding.Columns, isOwnField)
+		}) {
+			continue
+		}
+		tree = pgerror.Must(s.bindStoredQuery(s.base, s.aliasAmbiguousRelations(view.Query)))
+		updateDescriptor(s, view, func(t *schema.Table) { t.Query = tree.formatExplicitly(0, true) })
 	}
-	before, err := bindQuery(s.base)
-	if err != nil {
-		return view
-	} else if after, err := bindQuery(s.editor.Catalog); err == nil && before.hasSameMeaning(after, true) {
-		return view
+}
+
+// rejectCapturedNames fails if a name in a view now denotes a field of relation that had another name, or did not exist.
+func (s *statement) rejectCapturedNames(original, relation *schema.Table) {
+	for _, view := range s.listExpandingViews() {
+		tree, _ := s.bindStoredQuery(s.editor.Catalog, view.Query) // checkExpandingViews reports an error.
+		for _, node := range parse.ListNodes[*pg_query.Node](tree.root) {
+			columns := tree.bindings[node.GetColumnRef()].Columns
+			if len(columns) == 0 || plan.IsStar(node) || columns[0].Field.TypeOID != schema.GetRowTypeOID(relation.OID) {
+				continue
+			}
+			previous, current := original.GetColumn(kvrow.ColumnID(columns[0].Field.ID)), relation.GetColumn(kvrow.ColumnID(columns[0].Field.ID))
+			rejectIf(current != nil && current.Name == columns[0].Name && (previous == nil || previous.Name != current.Name),
+				`the field name "%s" in type "%s", which view "%s" expands,`, columns[0].Name, relation.Name, view.Name)
+		}
 	}
-	return updateDescriptor(s, view, func(t *schema.Table) { t.Query = before.formatExplicitly(0, true) })
 }

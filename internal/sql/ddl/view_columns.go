@@ -38,6 +38,7 @@ func listVisibleNames(relation *schema.Table) (names []string) {
 }
 
 func (s *statement) renameColumnInViews(relation *schema.Table, oldName, newName string) {
+	s.spellOutExpandingViews(relation)
 	s.rewriteViews(relation, func(use relationUse) {
 		switch {
 		case len(use.listRowReferences()) > 0 && selectsField(use.query, oldName):
@@ -49,6 +50,7 @@ func (s *statement) renameColumnInViews(relation *schema.Table, oldName, newName
 }
 
 func (s *statement) hideNewColumnFromViews(relation *schema.Table, newName string) {
+	s.spellOutExpandingViews(relation)
 	s.rewriteViews(relation, func(use relationUse) {
 		if use.expandStars(); use.hasStar() {
 			use.getStars().expandSelection(use.getSelection())

@@ -16,6 +16,7 @@ import (
 //	*pg_query.ColumnRef      a column, or the columns of a star; no column for a variable or a whole row
 //	*pg_query.A_Indirection  the fields of (record).*
 //	*pg_query.JoinExpr       the columns that USING or NATURAL merges
+//	*pg_query.RangeFunction  the columns of that FROM item
 //	any other                the target columns of the INSERT whose query or first value that is
 type Binding struct {
 	Columns []BoundColumn

@@ -294,6 +294,7 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 			columns = append(columns, callColumns...)
 		}
 	})
+	s.reportBinding(node, columns...)
 	mayReopen := len(dependencies.outerSlots) > 0 || s.mayRunRepeatedly()
 	for _, call := range scan.Calls {
 		isVolatile := call.Function.Volatility == builtin.Volatile || slices.ContainsFunc(call.Arguments, exec.IsVolatile)

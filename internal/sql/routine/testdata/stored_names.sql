@@ -69,3 +69,23 @@ DROP VIEW is_paid
 --> DROP VIEW
 ALTER TYPE phase RENAME VALUE 'paid' TO 'closed'
 --> ALTER TYPE
+
+-- A field of a function's result must not capture the name of a whole row.
+CREATE TYPE point_type AS (a int)
+--> CREATE TYPE
+CREATE FUNCTION list_points() RETURNS SETOF point_type LANGUAGE sql AS 'SELECT (NULL::point_type).*'
+--> CREATE FUNCTION
+CREATE VIEW points AS SELECT to_json(x) FROM (VALUES (1)) x, list_points()
+--> CREATE VIEW
+ALTER TYPE point_type ADD ATTRIBUTE x int
+--> ERROR 0A000: the field name "x" in type "point_type", which view "points" expands, is not supported
+ALTER TYPE point_type RENAME ATTRIBUTE a TO x
+--> ERROR 0A000: the field name "x" in type "point_type", which view "points" expands, is not supported
+
+-- No name identifies a column whose alias is repeated.
+CREATE TABLE pairs (b int, c int)
+--> CREATE TABLE
+CREATE FUNCTION format_pairs() RETURNS text BEGIN ATOMIC SELECT ROW((p).*)::text FROM pairs p (c); END
+--> CREATE FUNCTION
+ALTER TABLE pairs ADD d int
+--> ERROR 2BP01: cannot alter table pairs because function format_pairs() depends on it

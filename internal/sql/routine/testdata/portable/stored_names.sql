@@ -71,6 +71,24 @@ ALTER TYPE pair ADD ATTRIBUTE b int
 SELECT get_ticket(50), read_view(5), read_function(5), * FROM outer_value, inner_star
 --> 50 | 5 | 5 | 5 | {"a":null}
 
+-- A view may read a table both directly and through a function.
+CREATE TABLE items (a int, b int)
+--> CREATE TABLE
+INSERT INTO items VALUES (1, 2)
+--> INSERT 0 1
+CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items'
+--> CREATE FUNCTION
+CREATE VIEW twice AS SELECT x, ROW(f.*)::text FROM list_items() f, items i (x)
+--> CREATE VIEW
+CREATE VIEW product AS SELECT v.* FROM list_items() NATURAL LEFT JOIN (VALUES (7)) v (d)
+--> CREATE VIEW
+ALTER TABLE items ADD x int DEFAULT 9
+--> ALTER TABLE
+ALTER TABLE items RENAME x TO d
+--> ALTER TABLE
+SELECT * FROM twice, product
+--> 1 | (1,2) | 7
+
 -- A parameter keeps its meaning when its routine is renamed.
 CREATE FUNCTION increment(n int) RETURNS int RETURN increment.n + 1
 --> CREATE FUNCTION
