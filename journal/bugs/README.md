@@ -541,5 +541,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A leader in another region got unlimited work](distant-leader-gets-unlimited-work.md) | A window of calls for each leader |
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
 | [Stored text changed its meaning with a table or type](stored-names-rebind.md) | A change compares the bindings before and after, and spells the earlier ones out |
+| [A stored `regtype` or `regproc` literal follows its name](stored-object-literals.md) | Open |
 | [A cascading truncation stopped a subscription](truncation-stops-subscription.md) | Only a child outside the publisher's statement refuses it |
 | [A healthy cluster counted progress as unavailability](progress-counted-as-unavailability.md) | Scans, large replies and planned transfers give evidence of progress |

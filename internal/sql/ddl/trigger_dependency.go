@@ -43,8 +43,22 @@ func (b *tableBuilder) storeTriggerCondition(trigger *schema.Trigger, node *pg_q
 	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](node) {
 		b.checkConditionReference(trigger, reference)
 	}
+	qualifyWholeRows(node)
 	b.bindRelationLiterals(node)
 	trigger.Condition = formatExpression(node)
+}
+
+// qualifyWholeRows spells old as old.*, which no later column of that name captures. ROW would expand that form.
+func qualifyWholeRows(condition *pg_query.Node) {
+	isExpanded := map[*pg_query.Node]bool{}
+	for _, node := range parse.ListNodes[*pg_query.Node](condition) {
+		for _, argument := range node.GetRowExpr().GetArgs() {
+			isExpanded[argument] = true
+		}
+		if reference := node.GetColumnRef(); len(reference.GetFields()) == 1 && !isExpanded[node] {
+			reference.Fields = append(reference.Fields, pg_query.MakeAStarNode())
+		}
+	}
 }
 
 // getConditionColumn returns the column that reference names, or "" for a whole row.

@@ -126,3 +126,21 @@ RESET DateStyle
 INSERT INTO prices (net, name, day) VALUES (1, 'AB', '2024-01-15') RETURNING gross, folded, is_early
 --> 2 | own | t
 --> INSERT 0 1
+
+-- A new column does not capture the rows of a trigger's condition.
+CREATE TABLE changes (id int)
+--> CREATE TABLE
+INSERT INTO changes VALUES (1)
+--> INSERT 0 1
+CREATE FUNCTION double_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := NEW.id * 2; RETURN NEW; END'
+--> CREATE FUNCTION
+CREATE TRIGGER changed BEFORE UPDATE ON changes FOR EACH ROW WHEN (old IS DISTINCT FROM new) EXECUTE FUNCTION double_id()
+--> CREATE TRIGGER
+ALTER TABLE changes ADD old int, ADD new int
+--> ALTER TABLE
+UPDATE changes SET id = 1 RETURNING id
+--> 1
+--> UPDATE 1
+UPDATE changes SET id = 2 RETURNING id
+--> 4
+--> UPDATE 1
