@@ -104,6 +104,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`currval` outlived a rolled-back sequence](currval-survives-rolled-back-sequence.md) | Its OID was reused |
 | [Forwarding made serial values go backwards](forwarded-insert-makes-serial-go-backwards.md) | Only the gateway draws values |
 | [A session's own updates closed a row to it](own-updates-make-row-hot.md) | `53400` without other traffic |
+| [A lock queue grew without limit](lock-queue-grew-without-limit.md) | An overloaded row refuses its excess with `53000` |
 | [A foreign key check stopped the inserts of other children](child-search-stopped-other-inserts.md) | The search for children has a predicate |
 | [A hot row refused every retry](hot-row-refused-every-retry.md) | Retries of a refused block take turns |
 | [`DROP IDENTITY` dropped another sequence](drop-identity-drops-other-sequence.md) | Every owned sequence counted as the identity |
@@ -354,7 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
 | [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops just before the first commit that a copy lacks |
 | [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
-| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Fixed within a group; open across groups |
+| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | A stalled request gives its lock back |
 | [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |
 | [A mutation that only `RETURNING` reads ran before the statement](returning-reads-mutation-early.md) | It runs after the first row |
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |

@@ -1,6 +1,6 @@
 # Lock queues that are slow but fair
 
-A model testing progress reported these as stalls. Each is limited by the time for which its transactions keep a row, and no waiter starves, so the code is unchanged.
+A model testing progress reported these as stalls. Each is limited by the time for which its transactions keep a row, and no waiter starves, so the code was unchanged. The first [now refuses its excess](lock-queue-grew-without-limit.md).
 Single runs on a loaded machine:
 
 | Workload | Slowest, in s | Why that breaks no promise |

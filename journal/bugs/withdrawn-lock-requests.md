@@ -5,12 +5,12 @@ false cycle whose victim lost its locks unknowingly, so that two transactions he
 
 **Cause.** The gateway only stopped waiting. Nothing told the leader before the transaction ended.
 
-**Fix.** Lock requests are numbered, and a failed one is withdrawn by a notice. The leader ends its waits, refuses it if it arrives late, and releases the row locks
+**Fix.** Lock requests are numbered, and a failed one is withdrawn by a notice. The leader ends its waits, refuses it if it arrives late, and releases the locks
 that it created. A notice without a number would be unsafe: delayed or duplicated, it could release a lock that a later read relies on. So it releases
-nothing once a later request has arrived. Span locks, and an escrow hold that was granted while the notice was under way, stay.
+nothing once a later request has arrived. Span locks and local holds at first stayed too, and are now released. A hold in another region stays, since its request has logged it, and so does the extension of an earlier lock.
 
 **Elsewhere.** Requests for holds had the same defect, and a `NOWAIT` scan kept the rows before the one that it failed on. Prepares end with their transaction.
 
-**Tests.** `TestInterruptedLockRequestLeavesItsQueue`, `TestFailedNoWaitRequestKeepsNoLock`.
+**Tests.** `TestInterruptedLockRequestLeavesItsQueue`, `TestFailedNoWaitRequestKeepsNoLock`, `TestWithdrawalReleasesEveryKindOfLockThatItsRequestCreated`.
 
 **Cost.** The protocol between nodes has version 4.

@@ -9,6 +9,13 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
+const (
+	// Tables with different read_replicas share no group.
+	createStockInOtherGroup = "CREATE TABLE stock (id int PRIMARY KEY, quantity int) WITH (read_replicas = 0); INSERT INTO stock VALUES (1, 0)"
+	restock                 = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1"
+	lockStock               = "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE"
+)
+
 // openBlockBesideHolds makes row 1 hot. It returns a cross-region block with holds on rows 1 and 2, and a local
 // block that has run statements meanwhile.
 func (c *lockTest) openBlockBesideHolds(statements ...string) (remote, local *pgx.Conn) {
@@ -129,22 +136,22 @@ func TestLockPrecedesALocalHoldAfterItsStall(t *testing.T) {
 	}
 }
 
-// The buyer stalls in another group, so its statement returns and only its commit can wait for the locker.
+// The buyer's stall in another group ends with a timeout, so only its commit can wait for the locker.
 func TestCommitOfAStalledHoldWaitsForAPrecedingLock(t *testing.T) {
 	for statement, expectedBalance := range map[string]string{formatAccountLock(1): "105", doubleBalance: "209"} {
 		runLockTest(t, func(c *lockTest) {
-			c.expectCode(c.observer, "", "CREATE TABLE stock (id int PRIMARY KEY, quantity int) WITH (read_replicas = 0)", "INSERT INTO stock VALUES (1, 0)")
-			remote := c.openSession(7, "BEGIN", "UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
+			c.expectCode(c.observer, "", createStockInOtherGroup)
+			remote := c.openSession(7, "BEGIN", restock)
 			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
-			stalled := c.startStatements(buyer, "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE")
+			stalled := c.startStatements(buyer, "SAVEPOINT s", "SET LOCAL lock_timeout = '700ms'", lockStock)
 			time.Sleep(500 * time.Millisecond)
 			for range 4 {
 				c.expectCode(locker, "", formatDeposit(1))
 			}
 			c.expectCode(locker, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'", formatAccountLock(1))
+			c.expectResult(stalled, "55P03")
 			c.expectCode(remote, "", "COMMIT")
-			c.expectResult(stalled, "")
-			buyerCommit := c.startStatements(buyer, "COMMIT")
+			buyerCommit := c.startStatements(buyer, "ROLLBACK TO s", "COMMIT")
 			time.Sleep(200 * time.Millisecond)
 			if len(buyerCommit) != 0 {
 				c.t.Errorf("the buyer's commit returned before the locker's, which continues with %q", statement)
@@ -156,15 +163,19 @@ func TestCommitOfAStalledHoldWaitsForAPrecedingLock(t *testing.T) {
 	}
 }
 
-// Both blocks use row 1 before row 2. The locker passes the buyer on row 1, so it must also get row 2 first.
+// Both blocks use row 1 before a second row. The locker passes the buyer on row 1, so it must also get the second first.
 func TestLockThatPrecedesAStalledHoldDoesNotDeadlock(t *testing.T) {
-	for remoteStatement, buyerStatement := range map[string]string{
-		formatDeposit(2): formatAccountLock(2), formatAccountLock(2): formatDeposit(2),
+	for _, second := range []struct{ remote, buyer, locker string }{
+		{formatDeposit(2), formatAccountLock(2), formatAccountLock(2)},
+		{formatAccountLock(2), formatDeposit(2), formatAccountLock(2)},
+		{restock, lockStock, lockStock},
+		{lockStock, restock, lockStock},
 	} {
 		runLockTest(t, func(c *lockTest) {
-			remote := c.openSession(7, "BEGIN", remoteStatement)
+			c.expectCode(c.observer, "", createStockInOtherGroup)
+			remote := c.openSession(7, "BEGIN", second.remote)
 			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
-			buyerCommit := c.startStatements(buyer, buyerStatement, "COMMIT")
+			buyerCommit := c.startStatements(buyer, second.buyer, "COMMIT")
 			time.Sleep(500 * time.Millisecond)
 			for range 4 {
 				c.expectCode(locker, "", formatDeposit(1))
@@ -172,8 +183,27 @@ func TestLockThatPrecedesAStalledHoldDoesNotDeadlock(t *testing.T) {
 			c.expectCode(locker, "", "BEGIN", formatAccountLock(1))
 			c.expectCode(remote, "", "COMMIT")
 			time.Sleep(500 * time.Millisecond)
-			c.expectCode(locker, "", formatAccountLock(2), "COMMIT")
+			c.expectCode(locker, "", second.locker, "COMMIT")
 			c.expectResult(buyerCommit, "")
 		})
 	}
+}
+
+func TestLockDoesNotPrecedeAHoldAfterItsStallHasEnded(t *testing.T) {
+	runLockTest(t, func(c *lockTest) {
+		c.expectCode(c.observer, "", createStockInOtherGroup)
+		remote := c.openSession(7, "BEGIN", restock)
+		buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
+		stalled := c.startStatements(buyer, lockStock)
+		time.Sleep(500 * time.Millisecond)
+		c.expectCode(remote, "", "COMMIT")
+		c.expectResult(stalled, "")
+		for range 4 {
+			c.expectCode(locker, "", formatDeposit(1))
+		}
+		lockerCommit := c.startStatements(locker, "BEGIN", formatAccountLock(1), lockStock, "COMMIT")
+		time.Sleep(500 * time.Millisecond)
+		c.expectCode(buyer, "", "COMMIT")
+		c.expectResult(lockerCommit, "")
+	})
 }

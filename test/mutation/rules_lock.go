@@ -20,10 +20,12 @@ var lockMutations = []mutation{
 	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "kv/txn/retry.go", "t.retry.queueRestartCount++", ""},
 	{integrationPackage, "TestRemoteWorkerThatLocksJobsInOrderDoesNotStarve", "sql/exec/lock.go", "min(2*rowCount,", "min(rowCount,"},
 	{integrationPackage, "TestRefusedBlocksTakeTurnsOnAHotRow", "kv/txn/lock_turn.go", "t.ExemptFromBudget()", ""},
+	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/txn/stall.go", "!t.locks.isStalled || ", "true || "},
+	{integrationPackage, "TestOverloadedLockQueueRefusesItsExcessAtOnce", "kv/lock/queue.go", "q.load.recordGrant(now)", ""},
 	{integrationPackage, "TestRetriedMigrationDoesNotDeadlockWithAnotherDatabase", "kv/txn/optional_lock.go",
 		"read.LockShared && t.retry.history.hasLockedSchema", "false"},
 	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/replica/locking_read.go",
-		"conflict != nil && request.LockRows == kv.LockWait", "conflict != nil && false"},
+		"conflict != nil && (request.LockRows == kv.LockWait", "conflict != nil && (false"},
 	{integrationPackage, "TestLockThatPrecedesAStalledHoldDoesNotDeadlock", "kv/regional/escrow.go",
 		"FindPrecedingLock(owner); conflict != nil", "FindPrecedingLock(owner); conflict != nil && false"},
 }

@@ -258,7 +258,7 @@ func (m *Machine) ValidateReads(reads []protocol.Read, limit hlc.Timestamp) (hlc
 // Finish implements replica.Machine.
 func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	if notice.Withdrawn.Last != 0 && !m.NeedsLocks(notice.Txn) {
-		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn)
+		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn, false)
 	}
 	if !notice.KeepLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)

@@ -31,6 +31,8 @@ type queue struct {
 	exactCount int
 	// starvingCount counts the waiters for which stopsHolds is true.
 	starvingCount int
+	// load is set while a row's queue is contended, from its first exact waiter on.
+	load *queueLoad
 	// resumed is the owner whose request is being tried again. waiters then has only those ahead of it.
 	resumed *Owner
 	// isDirty is set while the queue is in Table.dirty, and isContended while it is in Table.contended.
@@ -137,6 +139,8 @@ type Continuation interface {
 type Waiter struct {
 	// ReportsStall asks for protocol.Stalled instead of a wait for a cross-region transaction.
 	ReportsStall bool
+	// IsRead lets an overloaded queue refuse the request (overload.go).
+	IsRead bool
 
 	request
 	awaitsEscrow        bool
@@ -165,7 +169,7 @@ func (w *Waiter) DescribeAwaited() *protocol.Read {
 	return &protocol.Read{Span: w.span, Columns: w.mode.Shared}
 }
 
-// Wait parks waiter on conflict, unless it cancels continuation at once: because the queue is full, for
+// Wait parks waiter on conflict, unless it cancels continuation at once: because the queue is full or overloaded, for
 // the budget or a stall, or as the victim of a deadlock.
 func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuation Continuation) {
 	q := conflict.queue
@@ -174,11 +178,14 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		continuation.Cancel(protocol.OverBudget)
 		return
 	}
-	if len(q.waiters) >= maxQueueLength {
+	waiter.request = t.newBlockedRequest(owner, conflict)
+	if q.load == nil && q.row != nil && !waiter.mode.isEscrow() {
+		q.load = &queueLoad{startedAt: owner.LastRequestAt, lastGrantAt: owner.LastRequestAt}
+	}
+	if len(q.waiters) >= maxQueueLength || waiter.since == 0 && !q.admitFirstWait(waiter) {
 		continuation.Cancel(protocol.Overloaded)
 		return
 	}
-	waiter.request = t.newBlockedRequest(owner, conflict)
 	if waiter.since == 0 {
 		waiter.since, waiter.requestNumber, waiter.arrivedAfter = owner.LastRequestAt, owner.LockOptions.RequestNumber, t.lastGrant
 	}
@@ -244,7 +251,9 @@ func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 		} else {
 			t.maybePromoteWaiters(q, now)
 		}
-		q.isContended = len(q.waiters) > 0 || q.isDirty
+		if q.isContended = len(q.waiters) > 0 || q.isDirty; !q.isContended {
+			q.load = nil
+		}
 		if q.row != nil {
 			t.maybeRemoveRow(q.row)
 		}
@@ -301,9 +310,13 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 		}
 		waiter.unpark()
 		q.resumed = waiter.owner
+		isExact := !waiter.mode.isEscrow()
 		continues := yield(waiter.continuation)
 		invariant.Assert(continues, "a loop over TakeResumable runs to its end")
 		q.resumed = nil
+		if isExact && waiter.queue != q && q.load != nil {
+			q.load.recordGrant(now)
+		}
 	}
 	clear(t.resuming)
 	t.resuming = t.resuming[:0]

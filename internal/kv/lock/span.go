@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
 )
 
@@ -17,6 +18,9 @@ type spanLock struct {
 	requestedMode Mode
 	scope         scope
 	grantNumber   grantNumber
+	// requestNumber and byteCount are as of the first grant.
+	requestNumber protocol.RequestNumber
+	byteCount     int
 
 	left, right *spanLock
 	priority    uint64
@@ -43,7 +47,8 @@ func (t *Table) grantSpan(owner *Owner, span kvkey.Span, mode Mode, within *scop
 		t.lastGrant++
 		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode, scope: *within, grantNumber: t.lastGrant}
 		owner.spans = append(owner.spans, granted)
-		t.addBytes(owner, spanLockBytes+len(span.Start)+len(span.End))
+		granted.requestNumber, granted.byteCount = owner.LockOptions.RequestNumber, spanLockBytes+len(span.Start)+len(span.End)
+		t.addBytes(owner, granted.byteCount)
 	} else {
 		t.spans.remove(granted)
 		granted.extend(span)

@@ -16,8 +16,9 @@ func (o *Owner) BeginRequest(options protocol.LockOptions) bool {
 }
 
 // WithdrawRequests ends the waits of owner's requests up to withdrawn.Last, also of those that have yet to arrive.
-// It releases the row locks that the requests in withdrawn created, unless a later request may rely on them.
-func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange) {
+// It releases the locks that the requests in withdrawn created, unless a later request may rely on them. With hasLoggedAttempt
+// it keeps the escrow holds, since the request for one may have logged it.
+func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange, hasLoggedAttempt bool) {
 	owner.firstActiveRequest = max(owner.firstActiveRequest, withdrawn.Last+1)
 	for _, waiter := range slices.Clone(owner.waiters) {
 		if waiter.requestNumber <= withdrawn.Last {
@@ -28,14 +29,22 @@ func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange) 
 		return
 	}
 	owner.holds = slices.DeleteFunc(owner.holds, func(held *grantedLock) bool {
-		// A logged attempt may need an escrow hold.
-		if held.requestNumber < withdrawn.First || held.escrow != nil {
+		if held.requestNumber < withdrawn.First || held.escrow != nil && hasLoggedAttempt {
 			return false
 		}
 		owner.precededKeys = slices.DeleteFunc(owner.precededKeys, func(key []byte) bool {
 			return bytes.Equal(key, held.row.key)
 		})
 		t.releaseHold(held)
+		return true
+	})
+	owner.spans = slices.DeleteFunc(owner.spans, func(held *spanLock) bool {
+		if held.requestNumber < withdrawn.First || held.scope.keys != nil {
+			return false
+		}
+		t.spans.remove(held)
+		t.addBytes(owner, -held.byteCount)
+		t.markDirty(&t.spanQueue)
 		return true
 	})
 }

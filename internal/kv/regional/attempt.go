@@ -251,7 +251,7 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 		}
 	}
 	if notice.Withdrawn.Last != 0 {
-		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn)
+		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn, m.NeedsLocks(notice.Txn))
 	}
 	if notice.IsGlobalTxn {
 		m.markGlobalTxn(notice, now)

@@ -100,7 +100,8 @@ func (c *Caller) NewRefusal(status protocol.Status) *protocol.Response {
 // Wait queues operation, which embeds c, for the lock that conflict names.
 func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
 	if c.waiter == nil {
-		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall}
+		_, isRead := operation.(*Read)
+		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall, IsRead: isRead}
 		c.reportWait(protocol.LockWait)
 	}
 	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)

@@ -204,7 +204,8 @@ func (r *Read) admitsPrecedence(key []byte) bool {
 // acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
 func (r *Read) acquireLocks(owner *lock.Owner, columns kvrow.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
 	request, locks := r.Request, &r.State.Leader.Locks
-	if conflict := locks.FindPrecedingLock(owner); conflict != nil && request.LockRows == kv.LockWait {
+	// A request without keys asks only for this conflict.
+	if conflict := locks.FindPrecedingLock(owner); conflict != nil && (request.LockRows == kv.LockWait || request.GetFirstKey() == nil) {
 		return conflict
 	}
 	if request.SelectsKeys() {

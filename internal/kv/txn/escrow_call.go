@@ -121,7 +121,7 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 			return err
 		}
 	}
-	hold.reportsStall, hold.addsUpdateLock = t.shouldReportStall(), t.shouldAddUpdateLock(hold)
+	hold.addsUpdateLock = t.shouldAddUpdateLock(hold)
 	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
 	for _, queued := range t.statement.queuedHolds {
 		if t.isRemote(hold.Home) && queued.Response == nil {
@@ -129,23 +129,32 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 		}
 	}
 	t.locks.requestNumber++
-	for hold.Response == nil {
+	for stall := (stallState{}); hold.Response == nil; {
+		hold.reportsStall = t.shouldReportStall(stall)
 		if err := t.calls.RunCalls(ctx, calls, options); err != nil {
 			t.withdrawRequests(t.locks.requestNumber)
 			return err
 		}
-		t.checkHoldResponse(hold)
+		if hold.Response.Status == protocol.OK {
+			if mustRepeat, err := t.maybeEndStall(ctx, &stall, hold.Group); err != nil {
+				return err
+			} else if mustRepeat {
+				hold.Response = nil
+				continue
+			}
+		}
+		t.checkHoldResponse(hold, &stall)
 	}
 	return nil
 }
 
 // checkHoldResponse clears the response of hold if the request must be repeated.
-func (t *transaction) checkHoldResponse(hold *escrowCall) {
+func (t *transaction) checkHoldResponse(hold *escrowCall, stall *stallState) {
 	response, key := hold.Response, hold.write.Key
 	switch {
 	case response.Status == protocol.Stalled:
-		t.announceStall()
-		hold.reportsStall, hold.Response = false, nil
+		t.announceStall(stall)
+		hold.Response = nil
 	case !hold.addsUpdateLock:
 	case response.Status == protocol.Deadlock, response.Status == protocol.OverBudget:
 		// The statement has asked only for the hold.

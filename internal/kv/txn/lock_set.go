@@ -35,6 +35,8 @@ type lockSet struct {
 	// hasOtherHomes is set once a global row or a row of another region may be locked.
 	hasOtherHomes bool
 
+	// isStalled is set while some group may still treat the holds as those of a stalled transaction (stall.go).
+	isStalled bool
 	// hasHotRow ends the effect of kv.LocksAfterHolds.
 	hasHotRow bool
 	// stableThrough is set once a lock has preceded escrow holds (precedence.go).

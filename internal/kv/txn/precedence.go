@@ -39,14 +39,6 @@ func (t *transaction) isGlobalTxn() bool { return t.locks.hasOtherHomes }
 // isRefused reports whether the transaction can only read from now on, because of a row's budget.
 func (t *transaction) isRefused() bool { return t.locks.pastBudget != nil && t.isGlobalTxn() }
 
-// shouldReportStall reports whether the transaction has locks that must not make others wait while it
-// waits for a cross-region transaction.
-func (t *transaction) shouldReportStall() bool { return t.attempts.HasLocks() && t.isOptimistic() }
-
-// announceStall answers protocol.Stalled. Others may then precede the transaction's holds, and without
-// required locks it loses its locks in a group where one keeps a hold off a hot row. Its next request there ends that.
-func (t *transaction) announceStall() { t.sendNotice(t.attempts.AnnounceStall()) }
-
 // isOptimistic reports whether the transaction is local and accepts a risk of 40001 to avoid long waits.
 func (t *transaction) isOptimistic() bool {
 	return !t.locks.hasOtherHomes && !t.isBulk() && t.retry.history.failureCount < failuresBeforeWaiting
@@ -74,7 +66,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
 		c.read.PrecedesOnlyIfHot = t.locks.waitsForHolds()
 		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
-		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
+		c.read.ReportsStall = t.shouldReportStall(batch.stall)
 	}
 	return nil
 }

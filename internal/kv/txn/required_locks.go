@@ -39,7 +39,7 @@ func (t *transaction) verifyRequiredLocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if batch.findRefused(func(status protocol.Status) bool { return status != protocol.OK }) != nil {
+	if batch.findRefused(isRefusal) != nil {
 		return t.fail(newSerializationError("the loss of a row lock"))
 	}
 	return t.verifyLockedStorage(ctx)

@@ -68,6 +68,8 @@ func (t *transaction) awaitKey(ctx context.Context, group clusterid.GroupID, key
 	}
 }
 
+func isRefusal(status protocol.Status) bool { return status != protocol.OK }
+
 func isDeadlock(status protocol.Status) bool { return status == protocol.Deadlock }
 
 // isRecoverableLockFailure reports whether a transaction can continue from a savepoint after status.

@@ -85,7 +85,7 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn}
 }
 
-// WithdrawRequests ends the waits of withdrawn, and releases the row locks that they created.
+// WithdrawRequests ends the waits of withdrawn, and releases the locks that they created.
 func (r *Attempts) WithdrawRequests(withdrawn protocol.RequestRange) protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, Withdrawn: withdrawn}
 }
