@@ -93,12 +93,12 @@ func (c *Catalog) ListEvaluationDependencies(relation *Table, mayCall func(calle
 		}
 	}
 	for i := 0; i < len(s.found); i++ {
-		hadExecute := s.hasExecute
+		hadExecute, pathLength := s.hasExecute, len(s.pathNamespaces)
 		if routine := c.GetRoutine(s.found[i]); routine != nil {
 			s.visitRoutine(routine)
 		}
-		if s.hasExecute != hadExecute {
-			i = -1 // The literals of all visited routines may be statements.
+		if s.hasExecute != hadExecute || len(s.pathNamespaces) != pathLength {
+			i = -1 // The literals of all visited routines may be statements, and their names may denote further objects.
 		}
 	}
 	return s.found
@@ -111,6 +111,8 @@ type dependencySearch struct {
 	mayCall  func(caller, callee *Routine) bool
 	// hasExecute is set once a visited body has EXECUTE.
 	hasExecute bool
+	// pathNamespaces are those in the SET search_path clauses of all visited routines, since a callee inherits that setting.
+	pathNamespaces []OID
 }
 
 func (s *dependencySearch) add(oid OID) {
@@ -130,8 +132,11 @@ func (s *dependencySearch) visitRoutine(routine *Routine) {
 		s.visitStoredText(*text)
 	}
 	for _, setting := range routine.Settings {
-		if setting.Name == "default_text_search_config" {
+		switch setting.Name {
+		case "default_text_search_config":
 			s.visitQuotedText(routine, setting.Value, true)
+		case "search_path":
+			s.addPathNamespaces(setting.Value)
 		}
 	}
 	if routine.BodyForm == StringBody {
@@ -243,7 +248,7 @@ func unquoteLiteral(text string) string {
 }
 
 // addMatches adds the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others
-// except those of listPathNamespaces.
+// except pathNamespaces.
 func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) {
 	var matches []OID
 	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
@@ -254,7 +259,7 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 				matches = append(matches, find(other.OID)...)
 			}
 		}
-		for _, listed := range s.listPathNamespaces(caller) {
+		for _, listed := range s.pathNamespaces {
 			matches = append(matches, find(listed)...)
 		}
 	}
@@ -263,17 +268,13 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 	}
 }
 
-// listPathNamespaces returns the namespaces in the SET search_path clause of routine.
-func (s *dependencySearch) listPathNamespaces(routine *Routine) (oids []OID) {
-	for _, setting := range routine.Settings {
-		if setting.Name != "search_path" {
-			continue
-		}
-		for _, token := range parse.ListTokens(setting.Value) {
-			if namespace := s.FindNamespace(s.database, token.Name); namespace != nil {
-				oids = append(oids, namespace.OID)
-			}
+// addPathNamespaces extends pathNamespaces by those of searchPath, in which "$user" stands for every role.
+func (s *dependencySearch) addPathNamespaces(searchPath string) {
+	names, _ := types.ParseSearchPath(searchPath) // A routine with an invalid value cannot run.
+	for _, namespace := range s.ListNamespaces(s.database) {
+		isListed := slices.Contains(names, namespace.Name) || slices.Contains(names, "$user") && s.FindRole(namespace.Name) != nil
+		if isListed && !slices.Contains(s.pathNamespaces, namespace.OID) {
+			s.pathNamespaces = append(s.pathNamespaces, namespace.OID)
 		}
 	}
-	return oids
 }

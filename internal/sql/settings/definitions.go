@@ -367,19 +367,10 @@ func applyTimeZone(target *Values, value string) (_ string, err error) {
 	return target.Location.String(), nil
 }
 
-var pathElementPattern = regexp.MustCompile(`^("(?:[^"]|"")*"|[^\s,"]+)\s*(?:,\s*|$)`)
-
-func applySearchPath(target *Values, value string) (string, error) {
-	target.SearchPath, target.SearchPathText = nil, value
-	for rest := strings.TrimSpace(value); rest != ""; {
-		match := pathElementPattern.FindStringSubmatch(rest)
-		if match == nil {
-			return "", errors.New("expected schema names separated by commas")
-		}
-		target.SearchPath = append(target.SearchPath, types.ParseIdentifier(match[1]))
-		rest = rest[len(match[0]):]
-	}
-	return value, nil
+func applySearchPath(target *Values, value string) (_ string, err error) {
+	target.SearchPathText = value
+	target.SearchPath, err = types.ParseSearchPath(value)
+	return value, err
 }
 
 // ParseDuration accepts milliseconds, a Go duration or a PostgreSQL interval.

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 
@@ -23,6 +24,20 @@ func ParseIdentifier(token string) string {
 		}
 		return character
 	}, token))
+}
+
+var pathElementPattern = regexp.MustCompile(`^("(?:[^"]|"")*"|[^\s,"]+)\s*(?:,\s*|$)`)
+
+// ParseSearchPath returns the names in text, a value of the setting search_path.
+func ParseSearchPath(text string) (names []string, _ error) {
+	for rest := strings.TrimSpace(text); rest != ""; {
+		match := pathElementPattern.FindStringSubmatch(rest)
+		if match == nil {
+			return nil, errors.New("expected schema names separated by commas")
+		}
+		names, rest = append(names, ParseIdentifier(match[1])), rest[len(match[0]):]
+	}
+	return names, nil
 }
 
 // SplitQualifiedName parses [[database.]schema.]name and returns its three parts.

@@ -94,6 +94,37 @@ ALTER FUNCTION fold(text) STRICT
 DROP INDEX by_folded_email
 --> DROP INDEX
 
+-- A callee inherits the search path, in which "$user" and an unquoted name with a hyphen denote schemas too.
+CREATE SCHEMA root; CREATE SCHEMA "a-b"; CREATE FUNCTION public.trim_email(text) RETURNS text IMMUTABLE RETURN $1;
+  CREATE FUNCTION shadow.trim_email(text) RETURNS text IMMUTABLE RETURN $1; CREATE FUNCTION root.trim_email(text) RETURNS text IMMUTABLE RETURN $1;
+  CREATE FUNCTION "a-b".trim_email(text) RETURNS text IMMUTABLE RETURN $1;
+  CREATE FUNCTION public.call_trim(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT trim_email($1)';
+  CREATE FUNCTION public.in_shadow(text) RETURNS text IMMUTABLE SET search_path = shadow, public RETURN call_trim($1);
+  CREATE FUNCTION public.as_user(text) RETURNS text IMMUTABLE SET search_path = "$user", public RETURN call_trim($1);
+  SELECT set_config('search_path', 'a-b, public', true);
+  CREATE FUNCTION public.in_hyphenated(text) RETURNS text IMMUTABLE SET search_path FROM CURRENT RETURN call_trim($1)
+--> CREATE SCHEMA
+CREATE INDEX by_trimmed_email ON users (call_trim(email), in_shadow(email))
+--> CREATE INDEX
+ALTER FUNCTION shadow.trim_email(text) STRICT
+--> ERROR 2BP01: cannot alter function shadow.trim_email(text) because index by_trimmed_email depends on it
+ALTER FUNCTION root.trim_email(text) STRICT
+--> ALTER FUNCTION
+DROP INDEX by_trimmed_email
+--> DROP INDEX
+CREATE INDEX by_trimmed_email ON users (as_user(email), in_hyphenated(email))
+--> CREATE INDEX
+ALTER FUNCTION root.trim_email(text) CALLED ON NULL INPUT
+--> ERROR 2BP01: cannot alter function trim_email(text) because index by_trimmed_email depends on it
+ALTER FUNCTION "a-b".trim_email(text) STRICT
+--> ERROR 2BP01: cannot alter function "a-b".trim_email(text) because index by_trimmed_email depends on it
+ALTER FUNCTION shadow.trim_email(text) STRICT
+--> ALTER FUNCTION
+DROP INDEX by_trimmed_email
+--> DROP INDEX
+DROP SCHEMA root CASCADE
+--> DROP SCHEMA
+
 -- A call denotes only the overloads for its number of arguments. A literal is a statement only if some body has EXECUTE.
 CREATE FUNCTION clean(text, int DEFAULT 0) RETURNS text IMMUTABLE RETURN $1;
   CREATE FUNCTION clean(jsonb, int, int) RETURNS int RETURN 1; CREATE FUNCTION clean() RETURNS int RETURN 1;
