@@ -39,6 +39,18 @@ func TestS21RecoveryKeepsASequenceWithinTheRangeOfItsDomain(t *testing.T) {
 	})
 }
 
+func TestS21RecoveryKeepsASequenceWithinAPaddedTextAndADecimalColumn(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE s2; CREATE SEQUENCE s3; CREATE SEQUENCE s4;
+			CREATE TABLE items (a text DEFAULT lpad(nextval('s1')::text, 8, '0'), b numeric(18, 8) DEFAULT nextval('s2'),
+				c numeric(19) DEFAULT nextval('s3'), d numeric DEFAULT nextval('s4')) WITH (locality = 'global')`)
+		loseGlobalEntries(t, cluster, "INSERT INTO items DEFAULT VALUES")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
+		expectTrue(t, connection, "INSERT INTO items DEFAULT VALUES RETURNING a = '67108865' AND b = 67108865 AND c = 281474976710657 AND d = c")
+	})
+}
+
 func TestS21RecoveryRepeatsTheLostSkipOfAnEarlierOne(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		servertest.Execute(t, cluster.Connect(1), "CREATE SEQUENCE ids")

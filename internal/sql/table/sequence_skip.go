@@ -17,6 +17,7 @@ const (
 	wideSkipDistance    = 1 << 48
 	narrowSkipDistance  = 1 << 26
 	skippedRangeDivisor = 16
+	wideSkipDigitCount  = 15
 	// minWideSkipCount raises wideSkipDistance for a large increment.
 	minWideSkipCount = 1 << 26
 )
@@ -24,8 +25,15 @@ const (
 // skipRule determines how far a recovery of the global group advances a sequence.
 type skipRule struct {
 	relation *schema.Table
-	// isNarrow is set if the sequence, its owner, or a column or domain with it in its default has the type smallint or integer.
+	// isNarrow is set if the sequence, its owner, or a column or domain with it in its default has a narrow type.
 	isNarrow bool
+}
+
+// isNarrowType reports whether a column of type t may not hold wideSkipDistance. A string is often padded to a fixed
+// width by lpad, which truncates a longer number.
+func isNarrowType(t types.Type) bool {
+	precision, scale, hasPrecision := t.NumericPrecision()
+	return t.Is(types.Int2) || t.Is(types.Int4) || t.Category() == types.StringCategory || hasPrecision && precision-scale < wideSkipDigitCount
 }
 
 // listSkipRules returns the rules of the sequences that isSelected accepts.
@@ -36,7 +44,7 @@ func listSkipRules(catalog *schema.Catalog, isSelected func(*schema.Table) bool)
 	}
 	isNarrow := map[schema.OID]bool{}
 	addUse := func(sequence schema.OID, valueType types.Type) {
-		isNarrow[sequence] = isNarrow[sequence] || valueType.Is(types.Int2) || valueType.Is(types.Int4)
+		isNarrow[sequence] = isNarrow[sequence] || isNarrowType(valueType)
 	}
 	for _, relation := range relations {
 		sequence := relation.Sequence
