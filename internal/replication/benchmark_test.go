@@ -48,6 +48,8 @@ func (m *latencyMachine) addCommand() {
 	m.group.Wake()
 }
 
+func (m *latencyMachine) IsBusy() bool { return false }
+
 func (m *latencyMachine) TakeProposals() ([]byte, hlc.Timestamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

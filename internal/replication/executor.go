@@ -123,6 +123,11 @@ func (g *Group) startMachine() {
 }
 
 func (g *Group) applyInline() {
+	var isBusy bool
+	if g.callUnlocked(func() { isBusy = g.machine.IsBusy() }); isBusy {
+		go g.runMachine()
+		return
+	}
 	if !g.isStopped && g.isMachineWorkShort() {
 		g.applyEntries()
 	}

@@ -67,8 +67,10 @@ type testMachine struct {
 	store   *storage.GroupStore
 	history *history
 
-	isInCall     atomic.Bool
-	applyDelay   atomic.Int64
+	isInCall   atomic.Bool
+	applyDelay atomic.Int64
+	// busyUntil is the time in nanoseconds until which each call waits.
+	busyUntil    atomic.Int64
 	installCount atomic.Int32
 	// These stand for the memory bound and the export frontier of a standby.
 	isPaused, isMemoryBound, refusesSnapshots atomic.Bool
@@ -90,12 +92,17 @@ func (m *testMachine) enterCall() (leave func()) {
 	if m.isInCall.Swap(true) {
 		m.history.t.Errorf("calls to the state machine of node %d overlap", m.node)
 	}
+	if m.IsBusy() {
+		time.Sleep(time.Until(time.Unix(0, m.busyUntil.Load())))
+	}
 	m.mu.Lock()
 	return func() {
 		m.mu.Unlock()
 		m.isInCall.Store(false)
 	}
 }
+
+func (m *testMachine) IsBusy() bool { return time.Now().UnixNano() < m.busyUntil.Load() }
 
 func (m *testMachine) IsApplyPaused() bool {
 	return m.isPaused.Load() || m.isMemoryBound.Load() && m.unclosedBytes.Load() > 3*maxBatchSize

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"regionsql/internal/clusterid"
 )
 
 const pacedSyncDelay = 400 * time.Microsecond
@@ -162,4 +164,32 @@ func TestUrgentCommandDoesNotWaitForTheBatchInterval(t *testing.T) {
 			t.Errorf("a write took %v with syncs of %v", cycle, pacedSyncDelay)
 		}
 	})
+}
+
+func TestBusyMachineDelaysOnlyItsOwnGroup(t *testing.T) {
+	const otherGroup, busyDuration = regionalGroup + 1, 2 * time.Second
+	for name, busyNodes := range map[string][]clusterid.NodeID{"leader": {1}, "followers": {2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+				c.createGroup(otherGroup, threeVoters)
+				c.write(otherGroup, 5, 10)
+				for _, node := range busyNodes {
+					c.getMachine(node, regionalGroup).busyUntil.Store(time.Now().Add(busyDuration).UnixNano())
+				}
+				var writer sync.WaitGroup
+				defer writer.Wait()
+				writer.Go(func() {
+					if !c.getMachine(1, regionalGroup).write(10, busyDuration+100*time.Millisecond) {
+						t.Error("the write of the busy group failed")
+					}
+				})
+				for range 20 {
+					if time.Sleep(busyDuration / 10); !c.getMachine(1, otherGroup).write(10, 100*time.Millisecond) {
+						t.Fatal("a write of the other group failed")
+					}
+				}
+				c.waitForReplicas(regionalGroup, threeVoters...)
+			})
+		})
+	}
 }

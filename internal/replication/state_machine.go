@@ -44,4 +44,7 @@ type StateMachine interface {
 	// empty, becomes one entry of this term; if that fails, StopLeading follows. closed, unless zero, is
 	// published with the last proposed index once that commits, if the lease is valid after TakeProposals.
 	TakeProposals() (data []byte, closed hlc.Timestamp)
+	// IsBusy reports whether the next call would probably wait for long. The group then gets a goroutine of its own for
+	// that call, so that it delays no other group.
+	IsBusy() bool
 }

@@ -20,7 +20,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H6 | Locks on a regional and a global row in different orders take seconds | Speed only: the deadlocks are real, and [all commit in order](slow-lock-queues.md). progress/regional-and-global-deadlocks.py shows the delay |
 | H7 | Local locks on a hot row queue without bound | Speed only: [the queue is fair](slow-lock-queues.md), and `lock_timeout` and the limit of waiters bound it. progress/local-lock-queue-grows.py shows the delay |
 | H8 | Five nodes that were short of CPU collapsed under price changes | Open, not attempted. No script |
-| H9 | A long hold of one group's mutex stops the proposals of all groups | Open: the proposer is unchanged. Not reproduced in a brief attempt. No script |
+| H9 | A long hold of one group's mutex stops the proposals of all groups | [Fixed](busy-group-stops-node.md) |
 | H10 | Repricing in batches stalls catalog reads for up to 1.8 s | Speed only: it misses a latency goal of 75 ms that the docs do not promise, and no read is recorded as failed |
 | H11 | Many small repricings stall reads for 2.4 s; in one run 14% of a region's pages failed | Open, not attempted. No script |
 | H12 | Loading the catalog on 45 machines changes the global leader | Open, not attempted: it needs separate machines. No script |

@@ -99,6 +99,19 @@ func (l *Latch) Lock() {
 	}
 }
 
+// IsHeldLong reports whether Lock would have to park now. It spins as long as Lock does before that.
+func (l *Latch) IsHeldLong() bool {
+	if l.state.Load() == 0 {
+		return false
+	}
+	l.state.Add(writerWaiting)
+	isFree := l.spin(blocksWriters, 0, l.getSpinCount())
+	if l.state.Add(^uint64(writerWaiting-1))&blocksReaders == 0 {
+		l.wake()
+	}
+	return !isFree
+}
+
 // Unlock undoes Lock.
 func (l *Latch) Unlock() {
 	l.state.Add(^uint64(writerHeld - 1))

@@ -34,3 +34,15 @@ func TestLatchExcludesAndWakes(t *testing.T) {
 		t.Errorf("got %d increments and state %#x", first, latch.state.Load())
 	}
 }
+
+func TestIsHeldLongSeesBothModesAndTakesNothing(t *testing.T) {
+	var latch Latch
+	for _, mode := range []struct{ lock, unlock func() }{{latch.Lock, latch.Unlock}, {latch.RLock, latch.RUnlock}} {
+		mode.lock()
+		wasHeld := latch.IsHeldLong()
+		mode.unlock()
+		if !wasHeld || latch.IsHeldLong() || latch.state.Load() != 0 {
+			t.Errorf("got %t during the hold, and then the state %#x", wasHeld, latch.state.Load())
+		}
+	}
+}

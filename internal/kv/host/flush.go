@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -24,19 +25,30 @@ const (
 	// initialFlushPause spreads a busy node's flush over most of flushInterval. Done in a fifth of that time, it
 	// overloads the node meanwhile (journal/design/tail-latency.md).
 	initialFlushPause = 4 * time.Millisecond
+	// A pass over the replicas that has lasted flushPassTimeout is overtaken by the next, up to maxFlushPassCount at a time.
+	flushPassTimeout  = 5 * flushInterval
+	maxFlushPassCount = 3
 	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
 	maxQueuedCheckpoints = 2
 )
 
 // runFlushes flushes at each tick. A flush that has passed the next tick is followed by another at once.
 func (h *Host) runFlushes() {
+	runningPasses := make(chan struct{}, maxFlushPassCount)
 	for startedAt := time.Now(); ; {
 		nextTick := startedAt.Add(flushInterval - ctxtime.GetTickPhase(startedAt, flushInterval))
 		if err := ctxtime.Sleep(h.ctx, time.Until(nextTick)); err != nil {
 			return
 		}
+		runningPasses <- struct{}{}
 		startedAt = time.Now()
-		h.flushReplicas(initialFlushPause)
+		passContext, finishPass := context.WithTimeout(h.ctx, flushPassTimeout)
+		h.goroutines.Go(func() {
+			h.flushReplicas(initialFlushPause)
+			<-runningPasses
+			finishPass()
+		})
+		<-passContext.Done()
 	}
 }
 
@@ -53,10 +65,16 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 	feeds := h.ListFeeds()
 	schedule := background.StartSchedule(flushInterval, initialPause)
 	for group, r := range h.getReplicas() {
-		// A rewrite or a restore of one replica must not delay the others. rewriteRuns flushes between its batches.
+		// A rewrite, a restore or a long flush of one replica must not delay the others. rewriteRuns flushes between its batches.
 		if !r.flushMutex.TryLock() {
 			continue
 		}
+		// A later pass may have added pins that are not in this one's list.
+		if max(through, 0) < r.flushPassThrough {
+			r.flushMutex.Unlock()
+			continue
+		}
+		r.flushPassThrough = through
 		r.store.SliceWrites(schedule)
 		err := r.flushLocked(r.roundFlushTimestamp(through), pins, resolved, feeds)
 		r.flushMutex.Unlock()

@@ -140,15 +140,8 @@ func NewHost(config Config) *Host {
 	h.registerHandlers()
 	h.goroutines.Go(h.runFlushes)
 	h.runInBackground(rewriteInterval, h.rewriteRuns)
-	h.runPeriodically(tickInterval, func() {
-		for _, r := range h.getReplicas() {
-			now := r.beginStep()
-			r.machine.Tick(now)
-			r.sampleLockWaitsLocked()
-			r.finishStep()
-		}
-		h.reportLockWaits()
-	})
+	h.runPeriodically(tickInterval, h.tickReplicas)
+	h.runPeriodically(tickInterval, h.reportLockWaits)
 	h.runPeriodically(protocol.ReportInterval, func() {
 		h.sendAcknowledgement(false)
 		h.dropExpiredAcknowledgements()
@@ -158,6 +151,30 @@ func NewHost(config Config) *Host {
 		}
 	})
 	return h
+}
+
+// tickReplicas does not wait for a busy replica, since the ticks of the others release their locks.
+func (h *Host) tickReplicas() {
+	for _, r := range h.getReplicas() {
+		switch {
+		case r.isTickDeferred.Load():
+		case r.IsBusy():
+			r.isTickDeferred.Store(true)
+			h.goroutines.Go(func() {
+				defer r.isTickDeferred.Store(false)
+				r.runTick()
+			})
+		default:
+			r.runTick()
+		}
+	}
+}
+
+func (r *Replica) runTick() {
+	now := r.beginStep()
+	defer r.finishStep()
+	r.machine.Tick(now)
+	r.sampleLockWaitsLocked()
 }
 
 // runPeriodically is for short work, and runInBackground for work that waits for storage.

@@ -60,6 +60,8 @@ type Replica struct {
 	requests           requestSampler
 	// lockWaits has a sample for each tick at which a request waits.
 	lockWaits requestSampler
+	// isTickDeferred is set while a goroutine waits for the mutex to run a tick.
+	isTickDeferred atomic.Bool
 
 	standby         standbyState
 	unappliedWrites unappliedWrites
@@ -67,11 +69,13 @@ type Replica struct {
 	changes  *changelog.Log
 	captured horizon
 
-	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
+	// flushMutex serializes the writers of store and guards the next four fields. It precedes mutex.
 	flushMutex      sync.Mutex
 	checkpoints     []*replica.Checkpoint
 	checkpointIndex uint64
 	chunkScan       chunkScanState
+	// flushPassThrough is the timestamp of the latest flushReplicas that has reached this replica.
+	flushPassThrough hlc.Timestamp
 
 	// mutex guards the machine. A regional replica's precedes the global replica's. Release an exclusive
 	// hold with finishStep.
@@ -194,6 +198,9 @@ func (r *Replica) TakeProposals() (data []byte, closed hlc.Timestamp) {
 	}
 	return r.state.TakeEntry(now)
 }
+
+// IsBusy implements replication.StateMachine.
+func (r *Replica) IsBusy() bool { return r.mutex.IsHeldLong() }
 
 // Apply implements replication.StateMachine.
 func (r *Replica) Apply(index uint64, data []byte) {
