@@ -179,8 +179,10 @@ func TestBusyMachineDelaysOnlyItsOwnGroup(t *testing.T) {
 				var writer sync.WaitGroup
 				defer writer.Wait()
 				writer.Go(func() {
-					if !c.getMachine(1, regionalGroup).write(10, busyDuration+100*time.Millisecond) {
-						t.Error("the write of the busy group failed")
+					for range 3 {
+						if !c.getMachine(1, regionalGroup).write(10, busyDuration+100*time.Millisecond) {
+							t.Error("a write of the busy group failed")
+						}
 					}
 				})
 				for range 20 {

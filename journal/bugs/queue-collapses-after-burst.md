@@ -7,6 +7,11 @@
 **Fix.** [The leader passes locked rows](../design/skip-locked.md#locked-rows). That alone would have made a page visit all deleted rows behind a locked one, so [spans of deleted rows](../design/skip-locked.md#dequeued-rows) now apply anywhere in a page.
 In the same test, on three cores, the queue served 2,400 to 3,300 a second during the burst, and was back at its 899 within a second.
 
+Plain `FOR UPDATE` had two further causes. A waiter's page had one stored row, so each job that the others deleted cost it a request, and each request validated all its earlier pages.
+The leader now extends an empty page. And each validation visited all deleted rows, whose spans it now skips.
+
+**Remaining.** Without `SKIP LOCKED`, each dequeue still tries every waiter again.
+
 **Cost.** After a scan has passed many locked rows, the next few of that group fetch up to 4,096 stored rows that they may not need.
 
-**Tests.** `TestSkipLockedPassesManyRowsInFewRequestsAndLocksNoSurplusRow`, `TestDequeueVisitsFewDeletedRows`.
+**Tests.** `TestLockingScanPassesDeletedRowsInFewRequests`, `TestSkipLockedPassesManyRowsInFewRequestsAndLocksNoSurplusRow`, `TestDequeueVisitsFewDeletedRows`.

@@ -87,3 +87,26 @@ func TestRemoteWorkerThatSkipsLockedJobsDoesNotStarve(t *testing.T) {
 		})
 	}
 }
+
+func TestLockingScanPassesDeletedRowsInFewRequests(t *testing.T) {
+	const deletedCount, maxLatency = 600, time.Second
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		holder, remote := cluster.Connect(1), cluster.Connect(3)
+		servertest.Execute(t, holder, "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 700)")
+		time.Sleep(10 * time.Second)
+		servertest.Execute(t, holder, fmt.Sprintf("BEGIN; DELETE FROM jobs WHERE id <= %d", deletedCount))
+		var committer sync.WaitGroup
+		defer committer.Wait()
+		committer.Go(func() {
+			time.Sleep(maxLatency / 2)
+			if _, err := holder.Exec(t.Context(), "COMMIT"); err != nil {
+				t.Errorf("the deletion failed: %v", err)
+			}
+		})
+		startTime := time.Now()
+		ids := claimJobs(t, remote, "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE")
+		if elapsed := time.Since(startTime); !slices.Equal(ids, []int{deletedCount + 1}) || elapsed > maxLatency {
+			t.Errorf("got the jobs %v after %v, expected job %d within %v", ids, elapsed, deletedCount+1, maxLatency)
+		}
+	})
+}

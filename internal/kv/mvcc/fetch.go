@@ -54,6 +54,8 @@ type Fetched struct {
 	Memory protocol.ReadMemory
 	// MaxRowBytes, unless zero, bounds the sum of the fetched rows, apart from the last page. It exceeds any single row.
 	MaxRowBytes int
+	// SpareRowCount is the number of stored rows that a page fetches beyond its limit.
+	SpareRowCount int
 	// IsRowSkipped, unless nil, selects the rows that Scan treats as absent.
 	IsRowSkipped func(key []byte) bool
 
@@ -164,7 +166,7 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 		if fetched.isTooLarge() {
 			return ErrTooLarge // Each page has at least one row, however wide that is.
 		}
-		if fetched.IsRowSkipped != nil {
+		if cursor.Limit += fetched.SpareRowCount; fetched.IsRowSkipped != nil {
 			cursor.Limit += int(t.expectedSkipCount.Load())
 		}
 		if err := fetched.fetchSegments(reader, cursor, overlays, emptySpans, timestamp); err != nil {

@@ -64,6 +64,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return refuseRead(protocol.Throttled)
 	}
 	r.evaluate(&probe)
+	r.maybeExtendEmptyPage(&probe)
 	if probe.Err != nil {
 		return failRead(probe.Err)
 	}
@@ -110,6 +111,31 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return r.waitForDecision(&probe)
 	}
 	return ReadResult{Response: r.response}
+}
+
+// These bound the further stored rows that one try of a short locking scan passes.
+const (
+	minSpareRowCount = 64
+	maxSpareRowCount = 4096
+)
+
+// maybeExtendEmptyPage evaluates a short scan again while none of its stored rows exists any more. A gateway cannot ask
+// for a larger page, which might lock surplus rows, so it would send a request for each deleted row.
+func (r *Read) maybeExtendEmptyPage(probe *mvcc.Probe) {
+	if cursors := r.Request.Cursors; len(cursors) != 1 || cursors[0].Limit >= minSpareRowCount {
+		return
+	}
+	for rowCount := minSpareRowCount; rowCount <= maxSpareRowCount && probe.Err == nil; rowCount *= 8 {
+		if page := &r.response.Pages[0]; len(page.Pairs) > 0 || page.Boundary == nil {
+			break
+		}
+		r.fetched.Reset()
+		r.fetched.SpareRowCount = rowCount
+		if probe.Err = r.fetchUnlessCurrent(); probe.Err == nil {
+			r.evaluate(probe)
+		}
+	}
+	r.fetched.SpareRowCount = 0
 }
 
 // mayMissUndecidedWrites reports whether the granted locks leave room for undecided writes of other
