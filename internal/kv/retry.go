@@ -18,7 +18,12 @@ type unavailableTimeoutKey struct{}
 
 // WithUnavailableTimeout returns a context under which RunTransaction uses timeout, or the default if that is zero.
 func WithUnavailableTimeout(ctx context.Context, timeout time.Duration) context.Context {
-	return context.WithValue(ctx, unavailableTimeoutKey{}, timeout)
+	return WithUnavailableTimeoutFrom(ctx, func() time.Duration { return timeout })
+}
+
+// WithUnavailableTimeoutFrom is WithUnavailableTimeout for a timeout that changes. Any goroutine may call getTimeout.
+func WithUnavailableTimeoutFrom(ctx context.Context, getTimeout func() time.Duration) context.Context {
+	return context.WithValue(ctx, unavailableTimeoutKey{}, getTimeout)
 }
 
 type outcomeContextKey struct{}
@@ -41,7 +46,10 @@ func FindOutcomeContext(ctx context.Context) context.Context {
 // RunTransaction runs body as the one statement of a transaction and commits it. It retries
 // conflicts, so body must be repeatable.
 func RunTransaction(ctx context.Context, session Session, options TxnOptions, body func(Txn) error) (err error) {
-	timeout, _ := ctx.Value(unavailableTimeoutKey{}).(time.Duration)
+	var timeout time.Duration
+	if getTimeout, isSet := ctx.Value(unavailableTimeoutKey{}).(func() time.Duration); isSet {
+		timeout = getTimeout()
+	}
 	txn := session.Begin(options)
 	defer func() { txn.Rollback() }()
 	for range maxTransactionAttempts {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -29,6 +30,9 @@ var (
 // activity is the part of a session that other goroutines use. The session keeps one context and
 // one timer for all of its statements, and replaces the context only after it was cancelled.
 type activity struct {
+	// unavailableTimeout is the setting at the start of the latest statement.
+	unavailableTimeout atomic.Int64
+
 	client Client
 	// lastEnd is when the latest statement ended. Only the session's goroutine uses it.
 	lastEnd time.Time
@@ -74,6 +78,7 @@ func (s *Session) markActive(text string) error {
 	defer a.mutex.Unlock()
 	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text,
 		s.execution.TransactionTime, now, now
+	a.unavailableTimeout.Store(int64(s.settings.UnavailableTimeout))
 	a.setTimerLocked(s.settings.StatementTimeout, errStatementTimeout)
 	if a.isCancelled {
 		return context.Cause(s.execution.Ctx)
@@ -89,6 +94,8 @@ func (s *Session) resetContext() {
 		}
 		return s.locks.holder.GetLeaseContext()
 	})
+	// So every transaction that a statement runs beside its own has the session's timeout.
+	ctx = kv.WithUnavailableTimeoutFrom(ctx, func() time.Duration { return time.Duration(s.activity.unavailableTimeout.Load()) })
 	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -209,4 +210,44 @@ func TestUnavailableTimeoutCountsTheWaitAfterAClockStep(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnavailableTimeoutCoversTheTransactionsOfFunctionsAndViews(t *testing.T) {
+	const timeout = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		servertest.Execute(t, cluster.Connect(1), "CREATE TABLE items (id int PRIMARY KEY) WITH (home_region = 'eu-west')")
+		servertest.Execute(t, cluster.Connect(1), "SELECT pg_create_logical_replication_slot('first', 'test_decoding')")
+		var sessions sync.WaitGroup
+		start := make(chan struct{})
+		for _, statement := range []string{
+			"SELECT pg_create_logical_replication_slot('second', 'test_decoding')",
+			"SELECT * FROM pg_logical_slot_peek_changes('first', NULL, NULL)",
+			"SELECT pg_drop_replication_slot('first')",
+			"TABLE pg_replication_slots",
+			"TABLE pg_stat_replication",
+			"CREATE TABLE later (id int PRIMARY KEY)",
+			"SELECT regionsql.move_range('items', 7)",
+			"SELECT regionsql.pause_job(1)",
+		} {
+			connection := cluster.Connect(3)
+			servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = '%v'", timeout))
+			sessions.Go(func() {
+				<-start
+				startTime := time.Now()
+				_, err := connection.Exec(t.Context(), statement)
+				limit := timeout + maxWorkDuration
+				if servertest.GetSQLState(err) == pgerrcode.StatementCompletionUnknown {
+					limit += 2 * time.Second
+				}
+				if elapsed := time.Since(startTime); elapsed > limit {
+					t.Errorf("%s: error %v after %v, expected at most %v", statement, err, elapsed, limit)
+				}
+			})
+		}
+		cluster.Isolate(3)
+		time.Sleep(1700 * time.Millisecond) // The cut has been detected, and the lease on the schema has not ended.
+		close(start)
+		sessions.Wait()
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
-	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql/builtin"
@@ -29,7 +28,6 @@ func init() {
 
 func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 	resolver, reports := getResolver(&c.Context), getController(&c.Context).CollectReports(c.Ctx)
-	ctx := kv.WithUnavailableTimeout(c.Ctx, c.Timeouts.UnavailableTimeout)
 	// Boundaries are values of rows, and colocated tables share those of their keyspace.
 	isUnreadable := map[uint32]bool{}
 	for _, relation := range resolver.Catalog.ListTables(resolver.Database) {
@@ -46,7 +44,7 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 		layout := table.NewLayout(relation, c.Regions)
 		for _, index := range layout.Indexes {
 			for _, home := range layout.Homes {
-				rows, err = appendRangeRows(ctx, rows, &c.Context, reports, index, home, isUnreadable[index.Keyspace])
+				rows, err = appendRangeRows(c.Ctx, rows, &c.Context, reports, index, home, isUnreadable[index.Keyspace])
 				if err != nil {
 					return nil, err
 				}

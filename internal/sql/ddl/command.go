@@ -127,7 +127,7 @@ func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, bod
 func (c *Command) commitEdits(ctx context.Context, edit func(kv.Txn) *statement) error {
 	return c.request.RunWithTableLocks(c.request.Statement, func(lockTables TableLocker) error {
 		return c.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-			txn.BeginStatement(kv.StatementOptions{LockTimeout: c.request.LockTimeout})
+			txn.BeginStatement(kv.StatementOptions{LockTimeout: c.request.LockTimeout, UnavailableTimeout: c.context.Timeouts.UnavailableTimeout})
 			pgerror.Raise(lockTables(txn, edit(txn).result.LockedRelations))
 		})
 	})

@@ -197,7 +197,7 @@ func (p *Pending) takeOID(ctx context.Context, c *Command) schema.OID {
 func (c *Command) reserveOIDs(ctx context.Context, count schema.OID) (first schema.OID) {
 	timeout := min(cmp.Or(c.request.LockTimeout, reservationLockTimeout), reservationLockTimeout)
 	err := c.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		txn.BeginStatement(kv.StatementOptions{LockTimeout: timeout})
+		txn.BeginStatement(kv.StatementOptions{LockTimeout: timeout, UnavailableTimeout: c.context.Timeouts.UnavailableTimeout})
 		first = pgerror.Must(pgerror.Must(c.manager.catalogs.LockCatalog(ctx, txn)).ReserveOIDRange(txn, count))
 	})
 	code := pgerror.GetCode(err)

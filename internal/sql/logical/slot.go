@@ -144,11 +144,15 @@ func (n *Node) CreateSlot(
 	if err == nil {
 		err = hold.updateSlot(ctx, func(held *Slot) { held.Feed.Confirmed, held.IsTemporary = start, isTemporary })
 	}
-	if err != nil {
+	switch code := pgerror.GetCode(err); {
+	case err == nil:
+		return hold, nil
+	case code == pgerror.RegionUnavailable || code == pgerrcode.StatementCompletionUnknown:
+		n.removeHold(hold) // The timeout is used up, so DropOrphanedSlots drops what remains.
+	default:
 		hold.Release()
-		return nil, err
 	}
-	return hold, nil
+	return nil, err
 }
 
 // AcquireSlot makes client the only user of the slot name of database. The caller must release the result.
