@@ -79,7 +79,7 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 		loads = loads[:len(loads)-1]
 		for _, spare := range p.rankSpareNodes(busy, loads) {
 			if busy.isBusy() && !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap &&
-				!spare.isStarvedAgainst(busy) && p.shedLoad(busy, spare) {
+				!spare.isStarvedAgainst(busy) && !p.starvation.isHeldDown(spare.node) && p.shedLoad(busy, spare) {
 				loads, isChanged = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return load == spare }), true
 				delete(p.overloadCounts, busy.node)
 				break

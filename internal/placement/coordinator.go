@@ -32,6 +32,7 @@ type coordinator struct {
 	recentReports  []Reports
 	idleDuration   time.Duration
 	overloadCounts map[clusterid.NodeID]int
+	starvation     *starvationHistory
 	spreadPlans    map[kvkey.Partition]spreadPlan
 	// surveyedInputs holds the input of each partition's last survey.
 	surveyedInputs map[kvkey.Partition]spreadInput
@@ -39,7 +40,7 @@ type coordinator struct {
 
 func newCoordinator(controller *Controller) *coordinator {
 	return &coordinator{
-		Controller: controller, overloadCounts: map[clusterid.NodeID]int{},
+		Controller: controller, overloadCounts: map[clusterid.NodeID]int{}, starvation: newStarvationHistory(),
 		spreadPlans: map[kvkey.Partition]spreadPlan{}, surveyedInputs: map[kvkey.Partition]spreadInput{},
 	}
 }
@@ -56,6 +57,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 		return nil
 	}
 	p := newPlanner(c.Registry.Get(), c.Host.Region, c.Policy, reports)
+	p.starvation = c.starvation
 	blockers := p.listDecommissionBlockers()
 	replies := c.pollNodes(ctx, blockers, &placementpb.ReportRequest{})
 	maps.Copy(replies, reports)

@@ -21,6 +21,7 @@ type planner struct {
 	region clusterid.RegionID
 	// overloadCounts holds each node's consecutive periods of overload. It outlives the planner.
 	overloadCounts map[clusterid.NodeID]int
+	starvation     *starvationHistory
 	// stalledGroups is the result of coordinator.findStalledGroups.
 	stalledGroups map[clusterid.GroupID]bool
 	// isSpreading limits balancing to leadership transfers, since the load is about to change.
@@ -46,6 +47,7 @@ type division struct {
 func newPlanner(view *topology.Topology, region clusterid.RegionID, policy Policy, reports Reports) *planner {
 	p := &planner{
 		Policy: policy, region: region, overloadCounts: map[clusterid.NodeID]int{}, changes: map[string]topology.Record{},
+		starvation: newStarvationHistory(),
 	}
 	// A read replica on a dead node of another region is replaced by that region's coordinator.
 	p.allocator = allocator{

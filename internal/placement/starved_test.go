@@ -66,3 +66,31 @@ func TestGroupIsDividedOnlyForItsLeadersOwnLoad(t *testing.T) {
 		}
 	}
 }
+
+// Contention takes half of the processors of whichever node leads, for pollCount polls at a time.
+func TestOnlyPersistentStarvationReturnsALeadership(t *testing.T) {
+	view, history := buildTopology(1, 3, kvkey.Partition{Home: 1}), newStarvationHistory()
+	runPoll := func(leader processorShares) (transferCount int) {
+		p := newConvergedPlanner(view, 0)
+		p.starvation = history
+		p.planStarvedTransfers(buildLoads(p, leader, processorShares{0.3, 0}))
+		view = p.view
+		return min(len(p.reasons), 1)
+	}
+	runBurst := func(pollCount int) (transferCount int) {
+		for poll := 0; poll < pollCount && transferCount == 0; poll++ {
+			transferCount = runPoll(processorShares{0.5, 0.5})
+		}
+		return transferCount + runPoll(processorShares{0.7, 0})
+	}
+	transferCount := 0
+	for range 10 {
+		transferCount += runBurst(persistentStarvationCount - 1)
+	}
+	if transferCount != 2 {
+		t.Errorf("short bursts caused %d transfers, expected one to each follower", transferCount)
+	}
+	if runBurst(persistentStarvationCount) != 1 {
+		t.Error("a leader that stays starved has not handed over")
+	}
+}

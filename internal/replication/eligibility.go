@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	// preferredVoterDelay postpones an optional transfer of the global leadership to any voter but the first. The
 	// transport redials unreachable peers once a second, so it may notice voters that return together that far apart.
 	preferredVoterDelay = time.Second
+	// A voter answers late if the median of its last heartbeatWindow round trips exceeds lateFactor times that of
+	// another voter of its region, plus minLateness.
+	heartbeatWindow, lateFactor, minLateness = 5, 3, 25 * time.Millisecond
 )
 
 // eligibility ranks a node as a leader.
@@ -55,6 +59,26 @@ func (m *member) getEligibility() eligibility {
 		return ineligible
 	}
 	return m.manager.getEligibility(m.group)
+}
+
+// isAnsweringLate degrades a voter that cannot find itself slow, or not yet: its own probes may time out, or
+// it may lack processors. A delay of the leader itself affects all voters alike.
+func (l *leadership) isAnsweringLate(voter uint64) bool {
+	manager, roundTrip := l.member.manager, l.getFollower(voter).getRoundTrip()
+	return roundTrip > minLateness && slices.ContainsFunc(l.member.log.getVoters(), func(other uint64) bool {
+		return other != l.member.id && l.isLive(other) && manager.getRegion(getNode(other)) == manager.getRegion(getNode(voter)) &&
+			roundTrip > lateFactor*l.getFollower(other).getRoundTrip()+minLateness
+	})
+}
+
+// getRoundTrip returns the median of heartbeatRoundTrips. Those that are still unknown count as the latest.
+func (f *follower) getRoundTrip() time.Duration {
+	sorted := f.heartbeatRoundTrips
+	for i := range sorted {
+		sorted[i] = cmp.Or(sorted[i], sorted[heartbeatWindow-1])
+	}
+	slices.Sort(sorted[:])
+	return sorted[heartbeatWindow/2]
 }
 
 // detectDiskStall ignores a late tick: a write that spans a pause of the process is about to end.
@@ -114,10 +138,27 @@ func (l *leadership) chooseSuccessor() (successor uint64) {
 			successor, best, bestRegion = voter, l.getFollower(voter).eligibility, region
 		}
 	}
+	if successor == 0 && own == degraded {
+		successor = l.findRecoveredVoter()
+	}
 	if successor != 0 && own != ineligible && m.manager.now < l.getEarliestTransferTime(successor) {
 		return 0 // A lesser voter that is ready sooner would soon have to hand over again.
 	}
 	return successor
+}
+
+// findRecoveredVoter returns a voter of this region that is degraded only by the hold-down of an earlier fault, while
+// this node's network is slow now, or zero.
+func (l *leadership) findRecoveredVoter() uint64 {
+	m, network := l.member, l.member.manager.config.Transport
+	for _, node := range l.group.placement.Voters {
+		voter := findMember(m.log.getVoters(), node)
+		if voter != 0 && voter != m.id && m.manager.isInLocalRegion(node) && network.IsSlow(getNode(m.id)) &&
+			l.getFollower(voter).eligibility == degraded && network.IsMuchSlowerThan(node) && l.isCaughtUp(voter) {
+			return voter
+		}
+	}
+	return 0
 }
 
 func (l *leadership) getEarliestTransferTime(successor uint64) time.Duration {

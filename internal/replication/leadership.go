@@ -64,6 +64,8 @@ type follower struct {
 	eligibility eligibility
 	// eligibleSince is the start of the period in which it could have led, or zero.
 	eligibleSince time.Duration
+	// heartbeatRoundTrips holds the latest ones, the oldest first.
+	heartbeatRoundTrips [heartbeatWindow]time.Duration
 	// needsProbe lets one empty append through, to find or repair a gap in its log.
 	needsProbe bool
 	// withheld is the part of Raft's appends that waits for catch-up credit, if it has entries.
@@ -144,8 +146,12 @@ func (l *leadership) observeResponse(response *raftMessage) {
 		return
 	}
 	f.eligibility, f.lease.isRequested = response.eligibility, response.requestsLease
+	copy(f.heartbeatRoundTrips[:], f.heartbeatRoundTrips[1:])
+	f.heartbeatRoundTrips[heartbeatWindow-1] = now - response.sentAt
 	if f.eligibility == ineligible {
 		f.eligibleSince = 0
+	} else if l.isAnsweringLate(response.From) {
+		f.eligibility, f.eligibleSince = degraded, now
 	} else if f.eligibleSince == 0 || now >= f.liveUntil {
 		f.eligibleSince = now
 	}

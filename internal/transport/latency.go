@@ -19,8 +19,10 @@ const (
 	// NeighbourCount is the number of nodes of its region that a node compares itself with.
 	NeighbourCount = 2
 	// The latency of a link is the median of its last latencyWindow round trips. Probes do not overlap, so a
-	// pause of either process delays only one.
-	latencyWindow = 9
+	// pause of either process delays only one. Long round trips would fill the window late, so it holds only
+	// those that add up to maxWindowDuration, and at least minLatencyWindow.
+	latencyWindow, minLatencyWindow = 9, 3
+	maxWindowDuration               = time.Second
 	// fastProbeInterval replaces tickInterval above suspectLoss, so that an idle link's loss is known soon.
 	fastProbeInterval          = 10 * time.Millisecond
 	suspectLoss       lossRate = 5
@@ -102,6 +104,13 @@ func (t *Transport) GetSlowLatency() time.Duration {
 	return time.Duration(t.latency.slowLatency.Load())
 }
 
+// IsMuchSlowerThan reports whether this node's network is now far worse than that of node, whatever their hold-downs are.
+func (t *Transport) IsMuchSlowerThan(node clusterid.NodeID) bool {
+	own, other := t.latency.getQuality(), t.usePeer(node).reportedQuality.Load()
+	return other != nil && other.latency != 0 &&
+		(own.loss > slowFactor*other.loss+minExcessLoss || own.latency > slowFactor*other.latency+minExcessLatency)
+}
+
 func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 
 // probeNeighbour measures the link to n until the transport closes.
@@ -117,12 +126,26 @@ func (t *Transport) probeNeighbour(n *neighbour) {
 			continue
 		}
 		roundTrips = append(roundTrips[max(0, len(roundTrips)+1-latencyWindow):], sample.latency)
-		if len(roundTrips) > latencyWindow/2 {
-			median := slices.Sorted(slices.Values(roundTrips))[len(roundTrips)/2]
-			n.fastestRoundTrip.Store(int64(slices.Min(roundTrips)))
+		if window := selectWindow(roundTrips); window != nil {
+			median := slices.Sorted(slices.Values(window))[len(window)/2]
+			n.fastestRoundTrip.Store(int64(slices.Min(window)))
 			n.link.Store(&linkQuality{median, sample.loss})
 		}
 	}
+}
+
+// selectWindow returns the latest of roundTrips from which the latency is computed, or nil if there are too few.
+func selectWindow(roundTrips []time.Duration) []time.Duration {
+	var sum time.Duration
+	for start, roundTrip := range slices.Backward(roundTrips) {
+		if sum += roundTrip; sum >= maxWindowDuration && len(roundTrips)-start >= minLatencyWindow {
+			return roundTrips[start:]
+		}
+	}
+	if len(roundTrips) <= latencyWindow/2 {
+		return nil
+	}
+	return roundTrips
 }
 
 func (m *latencyMonitor) getProbeInterval() time.Duration {

@@ -548,3 +548,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stored `regtype` or `regproc` literal follows its name](stored-object-literals.md) | Open |
 | [A cascading truncation stopped a subscription](truncation-stops-subscription.md) | Only a child outside the publisher's statement refuses it |
 | [A healthy cluster counted progress as unavailability](progress-counted-as-unavailability.md) | Scans, large replies and planned transfers give evidence of progress |
+| [A slow node took its leadership back](slow-node-takes-leadership-back.md) | The leader compares its voters; slowness is found sooner |
+| [Functions and views ignored `unavailable_timeout`](internal-transactions-ignore-timeout.md) | The session's context carries it |
