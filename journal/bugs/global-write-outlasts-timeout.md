@@ -14,7 +14,8 @@ a slow holder could starve every write.
 
 **Cost.** A write that would have succeeded after its timeout now fails. A commit with global writes adds one map entry at its gateway; not measured.
 
-**What remains.** An attempt that succeeds is neither bounded nor counted. It can take the 2.4 s of a lease and its commit wait, where a sent commit is allowed 2 s beyond the timeout:
-2.6 s with a timeout of 100 ms. That needs a deadline at the leader, which was not built. A write to a table without read leases has no announcement, and no such wait.
+**The last attempt.** One that succeeded took the 2.4 s of a lease and its commit wait, where a sent commit is allowed 2 s beyond the timeout: 2.6 s with a timeout of 100 ms.
+This needed no deadline at the leader either. With a timeout below 1 s, the gateway logs an abort record 1 s after the announcement. A longer timeout covers the lease, so those writes still succeed.
+A write that is large enough to be paced is exempt, since it also waits for its turn. A write to a table without read leases has no announcement, and no such wait.
 
-**Test.** `TestOnlyTheLeaseWaitOfAFailedGlobalCommitConsumesTheUnavailableTimeout`.
+**Test.** `TestOnlyTheLeaseWaitOfAFailedGlobalCommitConsumesTheUnavailableTimeout`, `TestWaitForTheLeaseOfADeadNodeEndsWithinTheOutcomeTimeout`.

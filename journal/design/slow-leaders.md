@@ -56,6 +56,18 @@ the kernel's round-trip estimate, which the simulator's delay does not reach, an
 
 A stalled store is noticed only at its next flush; until then it delays nothing.
 
+## A node that returns under overload
+
+The leader of us-east, with 400,000 products at 1.15 times its saturation rate, was killed for 8 s. We guessed that its empty cache should first fill while it follows, and let a busy
+leader keep its groups for 30 s after the return of a voter. One run each, on a noisy machine; checkouts a second, for each 3 s from the restart:
+
+| Build | Goodput |
+| --- | --- |
+| Unchanged | 670, 855, 1,078, 933, **318**, 824, 1,160, 1,336, 1,297, 1,287, 1,119, 1,243, 1,268 |
+| With the delay | 832, 882, 1,088, 1,225, 1,351, 1,109, 1,227, 1,323, 1,053, **655, 545, 492**, 954 |
+
+The drop moved to about the end of the delay, and was no smaller. So following does not prepare a node for leading, and the delay was not kept. A fix would have to read the leader's hot rows ahead.
+
 ## Scenarios
 
 `workload scenario NAME --products 50000`, each run on its own 8-core virtual machine with 15 nodes and the driver. At `--rate 800`

@@ -1,10 +1,14 @@
 package integration
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/server/servertest"
 )
 
@@ -28,5 +32,33 @@ func TestCommitLearnsItsOutcomeDespiteAShortUnavailableTimeout(t *testing.T) {
 		if servertest.GetSQLState(err) == "40003" || isStored != (err == nil) {
 			t.Errorf("COMMIT returned %v, and its rows are stored: %t", err, isStored)
 		}
+	})
+}
+
+func TestWaitForTheLeaseOfADeadNodeEndsWithinTheOutcomeTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 100*time.Millisecond + 2*time.Second
+		cluster := startFiveRegions(t, 3, nil)
+		var writers sync.WaitGroup
+		start := make(chan struct{})
+		for _, node := range []clusterid.NodeID{2, 7, 13} {
+			connection, update := cluster.Connect(node), fmt.Sprintf("UPDATE prices SET price = price + 1 WHERE id = %d", node)
+			servertest.Execute(t, connection, update)
+			servertest.Execute(t, connection, "SET unavailable_timeout = '100ms'")
+			servertest.Execute(t, connection, update)
+			writers.Go(func() {
+				<-start
+				startTime := time.Now()
+				_, err := connection.Exec(t.Context(), update)
+				if elapsed := time.Since(startTime); servertest.GetSQLState(err) != pgerror.RegionUnavailable || elapsed > limit {
+					t.Errorf("node %d: error %v after %v, expected 58R01 within %v", node, err, elapsed, limit)
+				}
+			})
+		}
+		cluster.Kill(6)
+		close(start)
+		writers.Wait()
+		time.Sleep(5 * time.Second)
+		servertest.WaitUntilTrue(t, cluster.Connect(1), 0, "SELECT sum(price) = 6 FROM prices")
 	})
 }

@@ -22,6 +22,9 @@ const (
 	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
 	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
 	minOutcomeTimeout = 2 * time.Second
+	// The lease of a dead node and the commit wait take about a second longer than minOutcomeTimeout. So a timeout below
+	// maxLeaseWait ends a wait of that length, which leaves the abort record time within minOutcomeTimeout.
+	maxLeaseWait = time.Second
 	// A lookup is a read within these limits on its keys and spans, and on its result. A replica's work for it is negligible.
 	maxLookupKeyCount, maxLookupBytes = 16, 4 << 10
 	// A lookup has stalled if its delay reaches both minStallDelay and the timeout divided by stallTimeoutDivisor.
@@ -230,6 +233,17 @@ func (s *Session) isHandshakeTooLate(node clusterid.NodeID) bool {
 	}
 	return d.getRemaining() < transport.HandshakeRoundTrips*network.RoundTrip(node) &&
 		node != s.router.Node && network.IsReachable(node) && network.GetPath(node) == transport.Connecting
+}
+
+// checkLeaseWait is checkLockWait, whose result was timeout, for a commit that has had its locks since grantedAt.
+func (s *Session) checkLeaseWait(grantedAt, startedAt time.Time, timeout time.Duration) (time.Duration, error) {
+	if s.deadline.timeout >= maxLeaseWait || grantedAt.Before(startedAt) {
+		return timeout, nil
+	}
+	if remaining := maxLeaseWait - time.Since(grantedAt); remaining > 0 {
+		return min(timeout, remaining), nil
+	}
+	return 0, s.failAsUnavailable(clusterid.GlobalHome)
 }
 
 // GetOutcomeDeadline returns the deadline for learning the outcome of a commit that is sent now.

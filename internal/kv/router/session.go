@@ -73,7 +73,9 @@ type CallOptions struct {
 	WaitsForLocks bool
 	// GetLockGrantTime, if set, returns a time by which the latest accepted attempt had its locks, or zero.
 	GetLockGrantTime func() time.Time
-	Retry            RetryPolicy
+	// BoundsLeaseWait states that an attempt which has its locks waits only for read leases (S13).
+	BoundsLeaseWait bool
+	Retry           RetryPolicy
 	// ReportsPartition returns a kv.PartitionedError once another region is found unreachable.
 	ReportsPartition bool
 	// LeavesFencedGroups answers a repetition for a fenced regional group with NotOwner (S20). An earlier attempt may
@@ -357,6 +359,9 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			var err error
 			if waitsForLocks {
 				timeout, err = s.checkLockWait(startedAt)
+				if err == nil && options.BoundsLeaseWait {
+					timeout, err = s.checkLeaseWait(options.GetLockGrantTime(), startedAt, timeout)
+				}
 			} else {
 				s.collectProbe(startedAt)
 				timeout = s.getResponseTimeout(c, options, startedAt)

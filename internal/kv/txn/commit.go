@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 	"regionsql/internal/kv/txn/commit"
@@ -257,7 +258,8 @@ func (c *committer) requestDecision(ctx context.Context, t *transaction, effects
 	if request := effects.Messages[0].Request.(*protocol.CommitRequest); len(request.Writes) > 0 {
 		watch := t.gateway.host.WatchAnnouncement(request.Txn)
 		defer watch.Stop()
-		options.GetLockGrantTime = watch.GetAppliedTime
+		writes := global.WriteList(request.Writes)
+		options.GetLockGrantTime, options.BoundsLeaseWait = watch.GetAppliedTime, !writes.IsPaced() && !writes.NeedsPreload()
 	}
 	return c.sendMessages(ctx, t, effects, options)
 }
