@@ -59,8 +59,8 @@ func (c *Controller) CollectVersions(ctx context.Context, view *topology.Topolog
 }
 
 // FinalizeUpgrade activates the latest cluster version of the members' binaries, and returns it. It is idempotent, and
-// completes a call that was interrupted.
-func (c *Controller) FinalizeUpgrade(ctx context.Context) (clusterversion.Version, error) {
+// completes a call that was interrupted. It calls prepare, perhaps repeatedly, once every member enforces the version.
+func (c *Controller) FinalizeUpgrade(ctx context.Context, prepare func(previous clusterversion.Version) error) (clusterversion.Version, error) {
 	var target clusterversion.Version
 	err := c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		reports, next := c.CollectVersions(ctx, view), view.EditClusterVersion()
@@ -81,9 +81,13 @@ func (c *Controller) FinalizeUpgrade(ctx context.Context) (clusterversion.Versio
 		if view.IsVersionActive(target) {
 			return nil, nil
 		}
+		if err := c.waitForEnforcement(ctx, view, target); err != nil {
+			return nil, err
+		}
 		next := view.EditClusterVersion()
+		previous := next.Active
 		next.Active = target
-		return []topology.Record{next}, c.waitForEnforcement(ctx, view, target)
+		return []topology.Record{next}, prepare(previous)
 	})
 }
 

@@ -205,6 +205,10 @@ func (a *applySession) TruncateAlone(arguments string) error {
 	return err
 }
 
+func (a *applySession) SkipTriggers(isSkipped func(*schema.Trigger) bool) {
+	a.execution.SkipsTrigger = isSkipped
+}
+
 func (a *applySession) Copy(statement string, input io.Reader) error {
 	a.output.copyInput = input
 	_, err := a.Run(statement)

@@ -10,6 +10,6 @@ The change conflicts with every open writer of the parent. From then on each new
 
 **Rejected.** Readers could ignore the parent's region instead, but unique checks and cascades rely on it too.
 
-**Cost.** Until the validation, an insert of such a parent is a global transaction. Foreign keys that never had an orphan are unaffected. Orphans from before cluster version 6 are not recorded.
+**Cost.** Until the validation, an insert of such a parent is a global transaction. Foreign keys that never had an orphan are unaffected. [A job finds](orphans-before-finalize.md) the orphans from before cluster version 6.
 
 **Test.** `TestClientMovesOrphansToTheirParent`.

@@ -33,10 +33,11 @@ That undoes exactly the copy only if the table was empty, has no active trigger 
 | Option | Result |
 | --- | --- |
 | One transaction | The first version. It fails above about 6 GB. |
-| Store the publisher's rows first, then load them in parts | Not built. It writes everything twice, and needs a place for rows that must not leave their region. |
 | Skip every row whose key exists | Not built. It hides a conflict with a local row, and fires a `BEFORE` trigger twice. |
-| Advance the copied rows to a new snapshot, then skip identical rows | Chosen (`subscription/resumable_copy.go`). It needs no boundary, and a conflict is still `23505`. |
+| Advance the copied rows to a new snapshot, then skip identical rows | The second version. It could not recognize a row without a key, without published updates, or after a trigger had changed it. Those tables still took one transaction, or got a false `23505`. |
+| Store the publisher's text first, then load it in parts | Chosen (`subscription/staged_copy.go`). Each part commits with its offset, so nothing has to be recognized, and the result is that of an uninterrupted copy. |
 
-A part commits only if a lookup finds all its rows as they were sent, so a trigger that diverts a row never fires for it twice.
-While the table catches up, a change cannot tell a copied row from a local one with the same key. An uninterrupted copy would have failed at that key.
-Tests: `TestCopyInPartsResumesBesideOtherRows` and `TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger`, with parts of 64 KiB. No table above 6 GB was copied this way.
+We had first rejected staging, because it writes everything twice and needs a place for rows that must not leave their region. The worker cannot tell a row's home before its defaults and triggers have run.
+So the text is encrypted, and an unreplicated table has the key in another of its homes than the text.
+
+The second version let the publisher correct a refused row. Now that works only until the first part commits.

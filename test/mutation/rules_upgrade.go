@@ -2,7 +2,7 @@ package main
 
 // upgradeMutations remove the rules of rolling upgrades.
 var upgradeMutations = []mutation{
-	{integrationPackage, "TestVersionIsInactiveUntilEveryNodeHasSavedIt", "placement/upgrade.go", "c.waitForEnforcement(ctx, view, target)", "nil"},
+	{integrationPackage, "TestVersionIsInactiveUntilEveryNodeHasSavedIt", "placement/upgrade.go", "c.waitForEnforcement(ctx, view, target); err != nil", "error(nil); err != nil"},
 	{integrationPackage, "TestUpgradeIsReversibleUntilFinalized", "placement/upgrade.go", "reports.checkSupport(view, target)", "nil"},
 	{integrationPackage, "TestOlderNodeIsRefusedAfterFinalization", "placement/membership.go",
 		"checkAdmissibleVersions(view, supported); err != nil", "checkAdmissibleVersions(view, supported); false"},

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"regionsql/internal/clusterversion"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
+	"regionsql/internal/sql/subscription"
 	"regionsql/internal/sql/types"
 )
 
@@ -39,6 +42,12 @@ func finalizeUpgrade(c *builtin.Context, _ []types.Value) (types.Value, error) {
 	if err := checkSuperuser(c); err != nil {
 		return types.Null, err
 	}
-	version, err := getController(c).FinalizeUpgrade(c.Ctx)
+	controller := getController(c)
+	version, err := controller.FinalizeUpgrade(c.Ctx, func(previous clusterversion.Version) error {
+		if previous >= clusterversion.Version6 {
+			return nil
+		}
+		return kv.RunTransaction(c.Ctx, controller.Store.NewSession(), kv.TxnOptions{}, subscription.EnqueueUpgrade)
+	})
 	return newInteger(int(version)), err
 }

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
@@ -30,6 +31,7 @@ func (s *Service) PrepareExport(
 ) (*Manifest, error) {
 	manifest := &Manifest{SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitTransientObjects(catalog), Origin: Origin{
 		Version: s.Version, Cluster: s.Cluster, Regions: catalog.GetRegions(s.Store.InitialRegions()), ExcludedRegions: excludedRegions,
+		RecordsOrphans: txn.GetClusterVersion() >= clusterversion.Version6,
 	}}
 	if err := manifest.readSequences(ctx, txn); err != nil || len(manifest.Sequences) == 0 {
 		return manifest, err

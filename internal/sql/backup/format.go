@@ -71,6 +71,8 @@ type Origin struct {
 	Regions []string
 	// ExcludedRegions names the regions whose rows the backup lacks.
 	ExcludedRegions []string
+	// RecordsOrphans is set if the cluster has maintained schema.SharedRegion.MayHaveOrphans.
+	RecordsOrphans bool `json:",omitzero" version:"6"`
 }
 
 // SequenceState is the result of table.ReadSequenceState.

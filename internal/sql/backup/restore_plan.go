@@ -213,7 +213,10 @@ func (p *restorePlan) publishCatalog(ctx context.Context, txn kv.Txn) error {
 				}
 			}
 		}
-		return nil
+		if p.manifest.RecordsOrphans || txn.GetClusterVersion() < clusterversion.Version6 { // Its activation starts the searches.
+			return nil
+		}
+		return ddl.StartOrphanSearches(ctx, txn, p.service.Jobs, editor.Catalog, slices.Collect(maps.Values(relations)))
 	})
 }
 

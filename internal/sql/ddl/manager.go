@@ -74,6 +74,7 @@ func (m *Manager) RegisterJobs() {
 	m.config.Jobs.Register(jobs.Kind{
 		Name: indexUpgradeKind, Run: m.runIndexUpgrade, Discover: m.discoverIndexUpgrades, ProcessBatch: m.processUpgradeBatch,
 	})
+	m.registerOrphanJobs()
 }
 
 // Request is a statement for which GetTag is not empty.

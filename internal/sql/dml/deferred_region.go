@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
@@ -142,6 +143,30 @@ func MoveChildrenToParents(
 		}
 	}
 	return orphanTables, nil
+}
+
+// MoveStoredChildren moves each of rows, which belong to child, to the home of its parent if it has one. It fires no trigger.
+func MoveStoredChildren(environment *plan.Environment, c *exec.Context, child *schema.Table, rows RowReader) error {
+	key := schema.FindRegionKey(child.ForeignKeys)
+	columns, _ := key.ListMatchedColumns()
+	layout, ordinals := table.NewLayout(child, environment.Regions), child.GetOrdinals(columns)
+	decoder, row := layout.Primary().NewDecoder(ordinals), make([]types.Value, layout.Width)
+	err := rows(kv.ReadOptions{Columns: decoder.Columns}, func(pair kv.Pair) error {
+		err := decoder.Decode(pair.Key, pair.Row, row)
+		if err == nil && countNulls(row, ordinals) == 0 {
+			c.DeferredKeys = append(c.DeferredKeys, exec.DeferredKey{
+				Child: child.OID, Constraint: key.OID, Values: appendProjection(nil, row, ordinals), HasGuessedRegion: true,
+			})
+		}
+		return err
+	})
+	c.SkipsForeignKeys, c.SkipsTrigger = true, func(*schema.Trigger) bool { return true }
+	for start := 0; start < len(c.DeferredKeys) && err == nil; {
+		deferred := c.DeferredKeys[start:]
+		start = len(c.DeferredKeys)
+		_, err = MoveChildrenToParents(environment, c, deferred, func(*schema.Table) error { return nil })
+	}
+	return err
 }
 
 // childMover resolves the deferred keys of one foreign key.

@@ -62,19 +62,6 @@ func (k *keySearch) storeRow(s *exec.State, row foundRow) error {
 	return nil
 }
 
-// decodeRow returns found as a row of the named table.
-func (k *keySearch) decodeRow(found foundRow) ([]types.Value, error) {
-	row := k.modification.allocateRow()
-	if k.routed == nil {
-		return row, found.decoder.Decode(found.key, found.stored, row)
-	}
-	l := k.routed.router.byOID[found.table]
-	leafRow := l.allocateRow()
-	err := found.decoder.Decode(found.key, found.stored, leafRow)
-	l.copyToParent(row, leafRow)
-	return row, err
-}
-
 // lockRows returns a different row for each of keys, or a zero one.
 func (k *keySearch) lockRows(s *exec.State, keys [][]types.Value) (_ []foundRow, err error) {
 	matcher := &keyMatcher{state: s, keys: keys, found: make([]foundRow, len(keys)), allowsDuplicates: k.allowsDuplicates}

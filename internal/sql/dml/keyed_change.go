@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -23,18 +22,12 @@ type KeyedChanges struct {
 	KeyColumns, Columns []string
 	// AllowsDuplicates lets a change take any of the rows whose KeyColumns are identical to its key.
 	AllowsDuplicates bool
-	// SkipsMissingRows lets a change find no row. OnlyCompares does too, and makes an update set IsStored instead of writing.
-	SkipsMissingRows, OnlyCompares bool
-	// SkipsTriggers keeps every trigger from firing.
-	SkipsTriggers bool
-	Rows          []KeyedRow
+	Rows             []KeyedRow
 }
 
 // KeyedRow has the texts of KeyColumns and of Columns, in which nil is NULL.
 type KeyedRow struct {
 	Key, Values [][]byte
-	// IsFound reports whether a row has Key, and IsStored whether its values are identical to Values.
-	IsFound, IsStored bool
 }
 
 // CompileKeyedChanges returns a statement that fails unless it finds another row for each update or deletion. Each execution
@@ -48,7 +41,6 @@ func CompileKeyedChanges(environment plan.Environment, changes *KeyedChanges) (*
 		} else if scope.IsDeniedByRowSecurity(w.table) {
 			return nil, pgerror.Unsupported(`replication into relation "%s" with row-level security`, w.table.Name)
 		}
-		w.group.skipsTriggers = changes.SkipsTriggers
 		source := &changeSource{KeyedChanges: changes, target: w, valueSlot: scope.AllocateSlots(len(changes.Columns))}
 		operation, err := source.compileOperation(scope)
 		if err != nil {
@@ -170,35 +162,8 @@ func (i *changeIterator) Open() (err error) {
 	}
 	if i.found, err = i.search.lockRows(i.state, keys); err != nil {
 		return err
-	}
-	for index, found := range i.found {
-		i.Rows[index].IsFound = found.key != nil
-	}
-	switch {
-	case i.OnlyCompares:
-		i.next = len(i.Rows)
-		return i.compareRows()
-	case !i.SkipsMissingRows && slices.ContainsFunc(i.Rows, func(row KeyedRow) bool { return !row.IsFound }):
+	} else if slices.ContainsFunc(i.found, func(found foundRow) bool { return found.key == nil }) {
 		return pgerror.New(pgerrcode.NoDataFound, "the row does not exist")
-	}
-	return nil
-}
-
-// compareRows sets IsStored of each of Rows.
-func (i *changeIterator) compareRows() error {
-	b, values := i.target.getBatch(i.state), make([]types.Value, len(i.ordinals))
-	for index, found := range i.found {
-		isStored := i.Rows[index].IsFound
-		if isStored {
-			stored, err := i.search.decodeRow(found)
-			if err := cmp.Or(err, i.parseValues(values, i.ordinals, i.Rows[index].Values)); err != nil {
-				return err
-			}
-			for position, ordinal := range i.ordinals {
-				isStored = isStored && b.areIdentical(b.table.Columns[ordinal].Type, stored[ordinal], values[position])
-			}
-		}
-		i.Rows[index].IsStored = isStored
 	}
 	return nil
 }
@@ -221,9 +186,6 @@ func (i *changeIterator) maybeLockKeysEarly() error {
 }
 
 func (i *changeIterator) Next() (bool, error) {
-	for i.search != nil && i.next < len(i.Rows) && !i.Rows[i.next].IsFound {
-		i.next++
-	}
 	index := i.next
 	if index == len(i.Rows) {
 		return false, nil

@@ -53,9 +53,6 @@ func (w *writer) hasBeforeRowTriggers(event schema.Privileges) bool {
 
 // listFiredTriggers returns the triggers for event. An UPDATE assigns the columns at ordinals.
 func (w *writer) listFiredTriggers(event schema.Privileges, ordinals []int) []*schema.Trigger {
-	if w.group.skipsTriggers {
-		return nil
-	}
 	triggers := w.table.ListTriggers(event)
 	if event != schema.Update || len(triggers) == 0 {
 		return triggers
@@ -136,7 +133,9 @@ func (set *triggerSet) needsExactRows() bool {
 
 // isEnabled reports whether t fires for the extended rows, each of which may be nil.
 func (t *trigger) isEnabled(s *exec.State, oldRow, newRow []types.Value) (bool, error) {
-	if isActive := t.IsActive(s.IsReplica); !isActive || t.condition == nil {
+	if s.SkipsTrigger != nil && s.Depth == 0 && s.SkipsTrigger(t.Trigger) {
+		return false, nil
+	} else if isActive := t.IsActive(s.IsReplica); !isActive || t.condition == nil {
 		return isActive, nil
 	}
 	if restore := confineToTable(s, t.set.writer.table); restore != nil {

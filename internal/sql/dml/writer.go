@@ -55,8 +55,6 @@ type writerGroup struct {
 	// runsStatements is set if a trigger or a function of the mutations may run nested statements.
 	runsStatements bool
 	hasTriggers    bool
-	// skipsTriggers is that of KeyedChanges.
-	skipsTriggers bool
 	// callsRoutines is runsStatements without the functions of triggers.
 	callsRoutines  bool
 	beforeTriggers []*schema.Trigger

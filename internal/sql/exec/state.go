@@ -23,6 +23,7 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -72,6 +73,8 @@ type Context struct {
 	IsReplica bool
 	// SkipsForeignKeys is set in the session of a subscription. A row still takes its region from its parent.
 	SkipsForeignKeys bool
+	// SkipsTrigger, unless nil, selects triggers that do not fire for the outermost statement.
+	SkipsTrigger func(*schema.Trigger) bool
 	// TruncatesAlone lets TRUNCATE ignore the tables that reference its targets.
 	TruncatesAlone bool
 	// MutableStepCount counts the expressions and statements of routines for which Statement.IsImmutable is false. A call

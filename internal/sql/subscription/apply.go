@@ -47,8 +47,6 @@ type target struct {
 	depth      int
 	// allowsDuplicates is set if the key is the whole row.
 	allowsDuplicates bool
-	// isIncomplete is set if the table lacks some rows of its initial copy.
-	isIncomplete bool
 	// triggerEvents has the events for which a row-level trigger can observe the order of the changes. Of those,
 	// singleEvents need a statement for each change.
 	triggerEvents, singleEvents schema.Privileges
@@ -63,7 +61,7 @@ func (w *worker) resolveTarget(relation *pglogrepl.RelationMessage) (*target, er
 	}
 	if entry := w.subscription.FindTable(table.OID); entry == nil {
 		return nil, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the table is not subscribed: run ALTER SUBSCRIPTION ... REFRESH PUBLICATION")
-	} else if t.isIncomplete = w.progress.needsCopy(*entry); t.isIncomplete && !w.progress.isResumed(*entry) {
+	} else if w.progress.needsCopy(*entry) {
 		return nil, nil
 	}
 	var primaryIndexes []int
@@ -184,7 +182,7 @@ func (w *worker) applyChanges(changes []change) error {
 			}
 		}
 		t := targets[c.relations[0]]
-		if next := (rowChange{c, t}); !isTruncation && (t == nil || next.isLeftToCopy()) {
+		if next := (rowChange{c, t}); !isTruncation && t == nil {
 			continue
 		} else if !isTruncation && !next.needsOwnStatement() {
 			if len(shared) > 0 && shared[0].firesTriggers() != next.firesTriggers() {
@@ -362,16 +360,12 @@ func (w *worker) applyGroup(group []rowChange) error {
 	assignedIndexes := first.listAssignedIndexes()
 	changes := &dml.KeyedChanges{
 		Command: operationNames[first.operation], Namespace: first.name.namespace, Table: first.name.name, AllowsDuplicates: first.allowsDuplicates,
-		KeyColumns: first.listColumnNames(keyIndexes), Columns: first.listColumnNames(assignedIndexes), SkipsMissingRows: first.isIncomplete,
+		KeyColumns: first.listColumnNames(keyIndexes), Columns: first.listColumnNames(assignedIndexes),
 	}
 	for _, c := range group {
 		changes.Rows = append(changes.Rows, dml.KeyedRow{Key: listTexts(c.oldRow, keyIndexes), Values: listTexts(c.newRow, assignedIndexes)})
 	}
-	err := w.session.ApplyChanges(changes)
-	if err == nil && first.isIncomplete && first.operation == updateOperation && first.firesTriggers() {
-		err = w.restorePublishedValues(group, *changes)
-	}
-	return err
+	return w.session.ApplyChanges(changes)
 }
 
 func (t *target) listColumnNames(indexes []int) (names []string) {

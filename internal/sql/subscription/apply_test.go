@@ -232,7 +232,7 @@ func TestCopyInPartsStartsAgain(t *testing.T) {
 		f.execute(f.publisher, "DELETE FROM large WHERE id = 2")
 		f.execute(f.subscriber, "ALTER TABLE large DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
 
-		// A table with rows of its own and no primary key has one transaction.
+		// A small table with rows of its own has one transaction.
 		f.waitForFailure("cannot copy the table public.mixed")
 		f.checkRows("mixed", "(0)")
 		f.execute(f.subscriber, "ALTER TABLE mixed DROP CONSTRAINT early", "ALTER SUBSCRIPTION s ENABLE")
@@ -276,8 +276,8 @@ func TestCopyInPartsResumesBesideOtherRows(t *testing.T) {
 					f.execute(f.subscriber, "DROP SUBSCRIPTION other")
 				}
 				f.waitUntilApplied("a", "z", "(SELECT id, amount, note, details FROM t WHERE id > 0)")
-				if strings.Contains(definition, auditTrigger) { // Two rows were deleted after their copy.
-					f.checkRows("(SELECT count(*) - (SELECT count(*) FROM t) FROM audit)", "(2)")
+				if strings.Contains(definition, auditTrigger) { // Four rows were deleted after the snapshot of the copy.
+					f.checkRows("(SELECT count(*) - (SELECT count(*) FROM t) FROM audit)", "(4)")
 				} else if strings.Contains(definition, "VALUES (0)") {
 					f.checkRows("(SELECT id FROM t WHERE id <= 0)", "(0)")
 				}
@@ -299,7 +299,7 @@ func TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger(t *testing.T) {
 			ALTER TABLE t ENABLE ALWAYS TRIGGER divert`, createSubscription)
 		for range 2 {
 			f.waitForFailure(`cannot copy the table public.t: duplicate key .*\(3000\)`)
-			f.checkRows("(SELECT count(*) BETWEEN 2 AND 1000, (SELECT count(*) FROM diverted) FROM t)", "(t,0)")
+			f.checkRows("(SELECT count(*) BETWEEN 1000 AND 2998, (SELECT count(*) FROM diverted) FROM t)", "(t,1)")
 			f.execute(f.subscriber, "ALTER SUBSCRIPTION s ENABLE")
 		}
 		f.waitForFailure("duplicate key")
@@ -309,7 +309,8 @@ func TestResumedCopyNeitherHidesAConflictNorRepeatsATrigger(t *testing.T) {
 	})
 }
 
-func TestResumedCopyRecognizesRowsThatFiredTriggersMeanwhile(t *testing.T) {
+// The result is that of an uninterrupted copy, followed by the changes.
+func TestResumedCopyPrecedesTheChangesOfItsInterruption(t *testing.T) {
 	const columns = " (id int PRIMARY KEY, note text)"
 	for name, definition := range map[string]string{
 		"plain": "CREATE TABLE t" + columns,
@@ -330,7 +331,9 @@ func TestResumedCopyRecognizesRowsThatFiredTriggersMeanwhile(t *testing.T) {
 				f.execute(f.publisher, `UPDATE t SET note = 'new' WHERE id IN (1, 2, 2999); UPDATE t SET id = 4000, note = 'new' WHERE id = 3;
 					UPDATE t SET id = 4001, note = 'divert' WHERE id = 4; INSERT INTO t VALUES (5000, 'divert')`)
 				f.execute(f.subscriber, "ALTER TABLE t DROP CONSTRAINT late", "ALTER SUBSCRIPTION s ENABLE")
-				f.waitUntilApplied("(SELECT * FROM t WHERE id <> 5000)")
+				f.waitUntilApplied("(SELECT * FROM t WHERE id BETWEEN 5 AND 2998 OR id = 3000)")
+				f.checkRows("(SELECT id, left(note, 4) FROM t WHERE id NOT BETWEEN 5 AND 2998 AND id <> 3000)",
+					"(1,new!) (2,new!) (2999,new!) (4,aaaa) (4000,new!)")
 				f.checkRows("diverted", "(4001) (5000)")
 				f.execute(f.publisher, "UPDATE t SET note = 'new' WHERE id = 5")
 				f.waitUntilApplied()

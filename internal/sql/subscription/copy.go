@@ -3,9 +3,7 @@ package subscription
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,6 +23,8 @@ const (
 	copyBufferBytes = 256 << 10
 	// copiedRowOverheadBytes stands for the keys of a row, which its text lacks.
 	copiedRowOverheadBytes = 64
+	// maxUnstagedBytes bounds a text that is kept in memory to find out whether one transaction suffices.
+	maxUnstagedBytes = 4 << 20
 )
 
 // maxCopyPartBytes keeps one transaction of a copy, with its index entries, below the limit of a bulk transaction.
@@ -33,14 +33,15 @@ var maxCopyPartBytes = 512 << 20
 // copyTables copies the tables that need it from one snapshot, to which it first advances the others. After
 // errSnapshotOutdated, another call copies the remaining ones.
 func (w *worker) copyTables(ctx context.Context) error {
-	var pending, resumed []*schema.Table
+	if err := w.finishStagedCopy(ctx); err != nil {
+		return err
+	}
+	var pending []*schema.Table
 	hasCopiedTables := false
 	for _, entry := range w.subscription.Tables {
 		table := w.catalog.GetTable(entry.Table)
 		if table == nil || !w.progress.needsCopy(entry) || entry.IsRemoved {
 			hasCopiedTables = true
-		} else if w.progress.isResumed(entry) {
-			resumed, hasCopiedTables = []*schema.Table{table}, true
 		} else if pending = append(pending, table); entry.CopyID == w.progress.partialCopyID {
 			if err := w.removePartialCopy(ctx, table); err != nil {
 				return err
@@ -48,7 +49,7 @@ func (w *worker) copyTables(ctx context.Context) error {
 		}
 	}
 	slices.SortStableFunc(pending, func(a, b *schema.Table) int { return getDepth(w.catalog, a) - getDepth(w.catalog, b) })
-	if pending = append(resumed, pending...); len(pending) == 0 { // The progress has room for one unfinished copy.
+	if len(pending) == 0 {
 		return nil
 	}
 	current, err := w.service.connect(ctx, w.subscription)
@@ -111,35 +112,38 @@ func (w *worker) isShared(table *schema.Table) bool {
 }
 
 func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema.Table, snapshot pglogrepl.LSN) error {
-	w.updateStatus(func(s *Status) { s.CopiedTable = table.OID })
-	defer w.updateStatus(func(s *Status) { s.CopiedTable = 0 })
-	name := getTableName(w.catalog, table)
-	columns, copyOut, err := source.describeCopy(ctx, name)
-	if err := cmp.Or(err, w.begin(ctx)); err != nil {
+	load := &tableLoad{worker: w, table: table, name: getTableName(w.catalog, table), snapshot: snapshot}
+	columns, copyOut, err := source.describeCopy(ctx, load.name)
+	if load.columns = columns; err != nil {
 		return err
 	}
-	load := &tableLoad{worker: w, table: table, name: name, columns: columns, snapshot: snapshot}
-	if err := load.chooseMethod(ctx, source); err != nil {
-		return addContext(err, "cannot copy the table %s", name)
-	}
-	reader, writer := io.Pipe()
-	var sender sync.WaitGroup
-	sending, stopSending := context.WithCancel(ctx)
-	defer stopSending()
-	sender.Go(func() {
-		buffered := bufio.NewWriterSize(writer, copyBufferBytes)
-		_, err := source.CopyTo(sending, buffered, copyOut)
+	receiveText := func(ctx context.Context, output io.Writer) error {
+		buffered := bufio.NewWriterSize(output, copyBufferBytes)
+		_, err := source.CopyTo(ctx, buffered, copyOut)
 		if err == nil {
 			err = buffered.Flush()
 		}
-		writer.CloseWithError(convertPublisherError(sending, err))
+		return convertPublisherError(ctx, err)
+	}
+	return load.run(func() error {
+		return pipeText(ctx, receiveText, func(input io.Reader) error { return load.loadText(ctx, input) })
 	})
-	if err = load.loadRows(ctx, reader); err != nil {
-		stopSending()
+}
+
+// pipeText calls consume with what a concurrent call of produce writes. An error of consume cancels that call.
+func pipeText(ctx context.Context, produce func(context.Context, io.Writer) error, consume func(io.Reader) error) error {
+	reader, writer := io.Pipe()
+	var producer sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	producer.Go(func() { writer.CloseWithError(produce(ctx, writer)) })
+	err := consume(reader)
+	if err != nil {
+		cancel()
 	}
 	reader.Close()
-	sender.Wait()
-	return addContext(err, "cannot copy the table %s", name)
+	producer.Wait()
+	return err
 }
 
 // tableLoad writes the rows of one initial copy.
@@ -151,29 +155,68 @@ type tableLoad struct {
 	snapshot pglogrepl.LSN
 	// isRemovable is set if removePartialCopy would undo exactly this copy.
 	isRemovable bool
-	// resumable is nil unless the copy may commit parts that it cannot undo.
-	resumable *resumableCopy
+	// staged is zero unless the rows come from a staged text. With neither, the copy is one transaction.
+	staged staging
 }
 
-// chooseMethod sets at most one of isRemovable and resumable. With neither, the copy is one transaction.
-func (l *tableLoad) chooseMethod(ctx context.Context, source *publisher) (err error) {
-	isResumed := l.progress.isResumed(*l.subscription.FindTable(l.table.OID))
-	if !l.service.storesExtendedProgress() {
-		return nil
-	} else if !isResumed && !l.isShared(l.table) && listActiveTriggers(l.catalog, l.table) == nil {
+// run reports that the table is being copied during load.
+func (l *tableLoad) run(load func() error) error {
+	l.updateStatus(func(s *Status) { s.CopiedTable = l.table.OID })
+	defer l.updateStatus(func(s *Status) { s.CopiedTable = 0 })
+	return addContext(load(), "cannot copy the table %s", l.name)
+}
+
+// loadText is loadRows, but first stages input if that is large and no truncation could undo its parts.
+func (l *tableLoad) loadText(ctx context.Context, input io.Reader) error {
+	if err := l.begin(ctx); err != nil {
+		return err
+	}
+	prefixes := l.listPrimaryPrefixes(l.table)
+	if !l.service.storesExtendedProgress() || prefixes == nil {
+		return l.loadRows(ctx, input)
+	} else if !l.isShared(l.table) && listActiveTriggers(l.catalog, l.table) == nil {
 		rowCount, err := l.session.Run(fmt.Sprintf("SELECT FROM %s LIMIT 1", l.name))
-		if l.isRemovable = rowCount == 0; l.isRemovable || err != nil {
+		if l.isRemovable = rowCount == 0; err != nil {
 			return err
+		} else if l.isRemovable {
+			return l.loadRows(ctx, input)
 		}
 	}
-	l.resumable, err = l.newResumableCopy(ctx, source, isResumed)
-	return err
+	var start bytes.Buffer
+	if _, err := io.CopyN(&start, input, int64(min(maxUnstagedBytes, maxCopyPartBytes))); err == io.EOF {
+		return l.loadRows(ctx, &start)
+	} else if err != nil {
+		return err
+	} else if err := l.allocateStaging(ctx, prefixes); err != nil {
+		return err
+	}
+	byteCount, err := l.stageText(ctx, io.MultiReader(&start, input))
+	if err != nil {
+		return err
+	}
+	l.staged = staging{prefixes: l.progress.staging.prefixes, byteCount: byteCount}
+	for _, name := range l.columns {
+		l.staged.columns += name + "\x00"
+	}
+	return l.loadStagedText(ctx)
 }
 
 // loadRows commits the rows of input, which is in the text format of COPY, and ends the copy.
 func (l *tableLoad) loadRows(ctx context.Context, input io.Reader) error {
-	copyID := l.subscription.FindTable(l.table.OID).CopyID
-	parts := &partReader{source: bufio.NewReaderSize(input, copyBufferBytes), isLimited: l.isRemovable || l.resumable != nil}
+	copyID, isStaged := l.subscription.FindTable(l.table.OID).CopyID, l.staged.prefixes != ""
+	parts := &partReader{source: bufio.NewReaderSize(input, copyBufferBytes), isLimited: l.isRemovable || isStaged, offset: l.staged.loadedBytes}
+	if isStaged {
+		// The parts stand for one statement. No transaction could hold a transition table of them all.
+		defer l.session.SkipTriggers(nil)
+		l.session.SkipTriggers(func(trigger *schema.Trigger) bool {
+			if trigger.IsRowLevel {
+				return false
+			} else if trigger.IsBefore {
+				return l.progress.staging.loadedBytes > 0
+			}
+			return parts.offset < l.staged.byteCount && !trigger.HasTransitionTables()
+		})
+	}
 	for isLast := false; !isLast; {
 		parts.partBytes = 0
 		if err := l.begin(ctx); err != nil {
@@ -183,13 +226,13 @@ func (l *tableLoad) loadRows(ctx context.Context, input io.Reader) error {
 		}
 		_, err := parts.source.Peek(1)
 		next := l.progress
-		next.position, next.partialCopyID, next.resumesCopy = l.snapshot, copyID, l.resumable != nil
-		if isLast = errors.Is(err, io.EOF); isLast {
-			next.copyIDs, next.partialCopyID, next.resumesCopy = append(slices.Clip(next.copyIDs), copyID), 0, false
+		next.position, next.partialCopyID, next.staging = l.snapshot, copyID, l.staged
+		if isLast = err == io.EOF; isLast {
+			next.copyIDs, next.partialCopyID, next.staging = append(slices.Clip(next.copyIDs), copyID), 0, staging{}
 		} else if err != nil {
 			return err
-		} else if l.resumable != nil && l.resumable.hasAlteredRows {
-			continue
+		} else if isStaged {
+			next.staging.loadedBytes = parts.offset
 		}
 		if err := l.commit(ctx, next); err != nil {
 			return err
@@ -199,9 +242,7 @@ func (l *tableLoad) loadRows(ctx context.Context, input io.Reader) error {
 }
 
 func (l *tableLoad) loadPart(part io.Reader) error {
-	if l.resumable != nil && l.resumable.comparesRows() {
-		return l.resumable.loadPart(part)
-	} else if len(l.columns) > 0 {
+	if len(l.columns) > 0 {
 		return l.session.Copy(fmt.Sprintf("COPY %s (%s) FROM STDIN", l.name, joinQuoted(l.columns, types.QuoteIdentifier)), part)
 	}
 	rowCount, err := io.Copy(io.Discard, part) // Each row is a newline.
@@ -216,6 +257,8 @@ type partReader struct {
 	source    *bufio.Reader
 	isLimited bool
 	partBytes int
+	// offset grows by each byte that is read, if isLimited is set.
+	offset int64
 	// isInLine is set if the latest byte was not a newline.
 	isInLine bool
 }
@@ -233,6 +276,6 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 		data = data[:end+1]
 	}
 	r.partBytes += len(data) + copiedRowOverheadBytes*bytes.Count(data, []byte{'\n'})
-	r.isInLine = data[len(data)-1] != '\n'
+	r.offset, r.isInLine = r.offset+int64(len(data)), data[len(data)-1] != '\n'
 	return r.source.Discard(copy(buffer, data))
 }

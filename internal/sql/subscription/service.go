@@ -4,7 +4,8 @@
 // transactions holds whole transactions of the publisher, and updates the subscription's progress row.
 //
 // Invariants:
-//   - Every copied table has exactly the publisher's commits before progress.position. One whose copy is resumed has some of those rows.
+//   - Every copied table has exactly the publisher's commits before progress.position. One whose load is unfinished has a part of those rows,
+//     and no change is applied meanwhile.
 //   - A transaction commits only if the row still has the progress that its worker last read or wrote. So a change is
 //     applied once, even if an earlier worker's commit arrives late.
 //   - A child of region_from is in its parent's region. If it has no parent, its foreign key has MayHaveOrphans.
@@ -54,6 +55,8 @@ type Session interface {
 	TruncateAlone(arguments string) error
 	// Copy runs a COPY FROM STDIN of input.
 	Copy(statement string, input io.Reader) error
+	// SkipTriggers sets exec.Context.SkipsTrigger.
+	SkipTriggers(isSkipped func(*schema.Trigger) bool)
 	// RunInTransaction runs body as a statement of the open transaction, which then depends on the descriptor oid.
 	RunInTransaction(oid schema.OID, body func(kv.Txn, *schema.Catalog) error) error
 	BackendPID() int32
@@ -94,6 +97,7 @@ type Status struct {
 func NewService(config Config) *Service {
 	s := &Service{Config: config, statuses: map[schema.OID]Status{}}
 	s.Jobs.Register(jobs.Kind{Name: jobKind, Run: s.runJob, RollBack: s.disableAfterJob, Discover: s.createJobs})
+	s.Jobs.Register(jobs.Kind{Name: upgradeKind, Run: s.runUpgrade})
 	s.Host.Transport.Handle(protocol.MethodListSubscriptionWorkers, func(request transport.Request) {
 		s.mutex.Lock()
 		statuses := maps.Clone(s.statuses)
@@ -203,11 +207,11 @@ type progress struct {
 	copyIDs []int64
 	// partialCopyID, unless zero, is that of a copy of which only some parts have committed.
 	partialCopyID int64
-	// resumesCopy is set if the table keeps the rows of that copy after an interruption (resumable_copy.go).
-	resumesCopy bool
+	// staging belongs to that copy once a part of it has committed.
+	staging staging
 }
 
-// storesExtendedProgress reports whether all nodes can read partialCopyID and resumesCopy.
+// storesExtendedProgress reports whether all nodes can read partialCopyID and staging.
 func (s *Service) storesExtendedProgress() bool {
 	return s.Host.GetTopology().IsVersionActive(clusterversion.Version6)
 }
@@ -217,8 +221,11 @@ const (
 	positionColumn kvrow.ColumnID = 1
 	copyIDsColumn  kvrow.ColumnID = 2
 	// The following columns are absent if they are zero.
-	partialCopyIDColumn kvrow.ColumnID = 3
-	resumesCopyColumn   kvrow.ColumnID = 4
+	partialCopyIDColumn  kvrow.ColumnID = 3
+	stagedPrefixesColumn kvrow.ColumnID = 4
+	stagedColumnsColumn  kvrow.ColumnID = 5
+	stagedBytesColumn    kvrow.ColumnID = 6
+	loadedBytesColumn    kvrow.ColumnID = 7
 )
 
 func getProgressKey(subscription schema.OID) []byte {
@@ -240,7 +247,13 @@ func readProgress(ctx context.Context, txn kv.Txn, subscription schema.OID, lock
 		p.copyIDs = append(p.copyIDs, int64(binary.BigEndian.Uint64(encoded)))
 	}
 	p.partialCopyID, _ = rows[0].GetInt(partialCopyIDColumn)
-	_, p.resumesCopy = rows[0].GetInt(resumesCopyColumn)
+	if fields.SeekColumn(stagedPrefixesColumn) {
+		p.staging.prefixes = string(fields.Bytes)
+		fields.SeekColumn(stagedColumnsColumn)
+		p.staging.columns = string(fields.Bytes)
+		p.staging.byteCount, _ = rows[0].GetInt(stagedBytesColumn)
+		p.staging.loadedBytes, _ = rows[0].GetInt(loadedBytesColumn)
+	}
 	return p, nil
 }
 
@@ -253,19 +266,15 @@ func (p progress) encode() kvrow.Row {
 	if p.partialCopyID != 0 {
 		encoded = encoded.AppendInt(partialCopyIDColumn, p.partialCopyID)
 	}
-	if p.resumesCopy {
-		encoded = encoded.AppendInt(resumesCopyColumn, 1)
+	if s := p.staging; s.prefixes != "" {
+		encoded = encoded.AppendBytes(stagedPrefixesColumn, []byte(s.prefixes)).AppendBytes(stagedColumnsColumn, []byte(s.columns)).
+			AppendInt(stagedBytesColumn, s.byteCount).AppendInt(loadedBytesColumn, s.loadedBytes)
 	}
 	return encoded
 }
 
 func (p progress) needsCopy(table schema.SubscribedTable) bool {
 	return table.CopyID != 0 && !slices.Contains(p.copyIDs, table.CopyID)
-}
-
-// isResumed reports whether table has the rows of an unfinished copy, and keeps them.
-func (p progress) isResumed(table schema.SubscribedTable) bool {
-	return p.resumesCopy && table.CopyID == p.partialCopyID
 }
 
 // ListUncopiedTables returns the tables of subscription whose initial copy has not committed.

@@ -346,6 +346,7 @@ func (s *statement) drop(drop *pg_query.DropSubscriptionStmt) {
 	s.commit(func(txn kv.Txn, editor *schema.Editor) {
 		if getSubscription(editor.Catalog, dropped.OID) != nil {
 			editor.Remove(dropped.OID)
+			pgerror.Raise(pgerror.Must(readProgress(s.ctx, txn, dropped.OID, kv.LockWait)).staging.discard(txn, dropped))
 			pgerror.Raise(txn.Delete(getProgressKey(dropped.OID)))
 		}
 	})

@@ -28,6 +28,7 @@ var (
 	errSubscriptionChanged = errors.New("the subscription has changed")
 	errOrphansRecorded     = errors.New("the transaction has to be repeated, after a foreign key has got MayHaveOrphans")
 	errSnapshotOutdated    = errors.New("the publisher has changed the table's definition or storage since the snapshot")
+	errVersionActivated    = pgerror.New(pgerrcode.SerializationFailure, "the cluster version has changed since the search for orphans")
 	errProgressChanged     = pgerror.New(pgerrcode.SerializationFailure, "an earlier worker of the subscription has committed")
 )
 
@@ -130,11 +131,11 @@ func (w *worker) begin(ctx context.Context) (err error) {
 
 // commit stores next together with the rows of the open transaction.
 func (w *worker) commit(ctx context.Context, next progress) error {
-	oid := w.subscription.OID
+	oid, recordsOrphans := w.subscription.OID, w.service.storesExtendedProgress()
 	orphanTables, err := w.session.FinishWrites()
 	if err != nil {
 		return err
-	} else if slices.ContainsFunc(orphanTables, func(oid schema.OID) bool { return markOrphans(w.catalog.GetTable(oid)) != nil }) {
+	} else if slices.ContainsFunc(orphanTables, func(oid schema.OID) bool { return schema.MarkOrphans(w.catalog.GetTable(oid)) != nil }) {
 		return cmp.Or(w.runStatement("ROLLBACK"), w.recordOrphans(ctx, orphanTables), errOrphansRecorded)
 	}
 	err = w.session.RunInTransaction(oid, func(txn kv.Txn, catalog *schema.Catalog) error {
@@ -143,6 +144,12 @@ func (w *worker) commit(ctx context.Context, next progress) error {
 			return errProgressChanged
 		} else if err := cmp.Or(err, w.checkSubscription(catalog), w.execution.CheckLease(ctx, txn)); err != nil {
 			return err
+		} else if !recordsOrphans && w.service.storesExtendedProgress() {
+			return errVersionActivated
+		} else if stored.staging.prefixes != next.staging.prefixes {
+			if err := stored.staging.discard(txn, w.subscription); err != nil {
+				return err
+			}
 		}
 		return txn.Put(getProgressKey(oid), next.encode(), kvrow.AllColumns)
 	})
@@ -244,7 +251,7 @@ func (w *worker) writeBatch(ctx context.Context, next batch) error {
 	return nil
 }
 
-// recordOrphans commits the results of markOrphans for tables.
+// recordOrphans commits the results of schema.MarkOrphans for tables.
 func (w *worker) recordOrphans(ctx context.Context, tables []schema.OID) error {
 	return w.execution.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := w.service.Catalogs.LockCatalog(ctx, txn)
@@ -253,35 +260,12 @@ func (w *worker) recordOrphans(ctx context.Context, tables []schema.OID) error {
 		}
 		editor := catalog.Edit()
 		for _, oid := range tables {
-			if marked := markOrphans(catalog.GetTable(oid)); marked != nil {
+			if marked := schema.MarkOrphans(catalog.GetTable(oid)); marked != nil {
 				editor.Put(marked)
 			}
 		}
 		return editor.Save(txn)
 	})
-}
-
-// markOrphans returns a copy of table whose keys of region_from have MayHaveOrphans, or nil if table is nil or equal to that.
-// A validation in progress then fails.
-func markOrphans(table *schema.Table) *schema.Table {
-	if table == nil {
-		return nil
-	}
-	marked := schema.Clone(table)
-	versions := []*schema.Table{marked}
-	if marked.Change != nil {
-		versions = append(versions, marked.Change.Target)
-	}
-	for _, version := range versions {
-		for i := range version.ForeignKeys {
-			key := &version.ForeignKeys[i]
-			key.SharedRegion.MayHaveOrphans = key.SharesRegion()
-		}
-	}
-	if schema.Equal(marked, table) {
-		return nil
-	}
-	return marked
 }
 
 // getDepth returns the number of ancestors from which the rows of table take their region. Writing those first saves moves.
