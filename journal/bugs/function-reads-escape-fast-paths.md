@@ -27,4 +27,6 @@ The hash now omits up to 16 values that the gateway has not evaluated, and names
 and is asked again with all values, which repeats up to a second of its work (`TestReportEvaluatesOnlyTheSubqueriesThatRowsNeed`).
 
 **Regression.** A model that reviewed the fix found that no estimate called a routine any more, so `created > get_cutoff() ORDER BY id LIMIT 5` scanned the table. Estimates now call those that
-cannot use a table (`TestPlanChoiceCallsARoutineThatUsesNoTable`). One that reads a table would do so before the statement has its locks and has chosen its region, and stays unknown.
+cannot use a table (`TestPlanChoiceCallsARoutineThatUsesNoTable`). One that reads a table stayed unknown at first.
+A client's query now takes its table locks first, calls such a routine for the bound of a range, and reports every error of that call that the statement has not caused (`TestPlanChoiceCallsARoutineThatReadsTheBoundOfARange`).
+That costs one more call in each execution. A write has not chosen its region by then, and a routine's own query would double its work at each level of a recursion, so both keep the default estimate.

@@ -17,6 +17,6 @@ Declaring that too would end the forwarding of every statement that calls a rout
 **Reports.** Sending the values of subqueries to each part needs a new message, and an `IN` list may be large. Refusing every subquery with `LIMIT` would slow the
 many that have a total order. Instead both sides add a hash of those values to the hash of the plan. A part that disagrees declines, and so does a node of the previous release.
 
-**Cost.** A forwarded update whose key, amount or guard calls a routine is no longer combined. A plan no longer uses the value of a routine to choose an index.
+**Cost.** A forwarded update whose key, amount or guard calls a routine is no longer combined. A plan uses the value of a routine that reads a table [only as the bound of a client's query](../bugs/function-reads-escape-fast-paths.md).
 A table with a `CHECK` that calls a stable routine evaluates it in every update, under an exclusive lock unless it is a linear comparison.
 A statement without routines runs the same code as before.

@@ -140,6 +140,33 @@ func TestPlanChoiceCallsARoutineThatUsesNoTable(t *testing.T) {
 	})
 }
 
+func TestPlanChoiceCallsARoutineThatReadsTheBoundOfARange(t *testing.T) {
+	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, `CREATE TABLE visits (id int PRIMARY KEY, created int); CREATE INDEX ON visits (created);
+			INSERT INTO visits SELECT g, g FROM generate_series(1, 20000) g; CREATE TABLE cutoffs AS SELECT 0 AS created;
+			CREATE FUNCTION get_cutoff(divisor int) RETURNS int STABLE LANGUAGE sql AS 'SELECT created / divisor FROM cutoffs';
+			CREATE FUNCTION find_next(depth int) RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN
+				IF depth = 0 THEN RETURN 19900; END IF;
+				RETURN (SELECT min(created) FROM visits WHERE created > find_next(depth - 1)); END$$`)
+		servertest.Execute(t, connection, "ANALYZE visits")
+		const query = "SELECT id FROM visits WHERE created > get_cutoff(1) ORDER BY id LIMIT 1"
+		for cutoff, usesIndex := range map[int]bool{19990: true, 10: false} {
+			servertest.Execute(t, connection, "BEGIN")
+			servertest.Execute(t, connection, "UPDATE cutoffs SET created = $1", cutoff)
+			for _, next := range []string{"COMMIT", "SELECT"} {
+				if plan := describeResults(t, connection, "EXPLAIN "+query); strings.Contains(plan, "visits_created_idx") != usesIndex {
+					t.Errorf("the cutoff %d gives this plan, expected usesIndex = %t: %s", cutoff, usesIndex, plan)
+				}
+				expectResults(t, connection, query, fmt.Sprintf("[[%d]]", cutoff+1))
+				servertest.Execute(t, connection, next)
+			}
+		}
+		// An estimate leaves its error to the execution, and no query of a routine repeats its own recursion.
+		expectResults(t, connection, "SELECT (SELECT id FROM visits WHERE created > get_cutoff(0) ORDER BY id LIMIT 1) FROM visits WHERE id = 0", "[]")
+		expectResults(t, connection, "SELECT id FROM visits WHERE created > find_next(40) ORDER BY id LIMIT 1", "[[19941]]")
+	})
+}
+
 func TestCursorReadsThroughAFunctionAtItsOwnSnapshot(t *testing.T) {
 	runWithEffectsSchema(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
 		for _, output := range []string{

@@ -47,6 +47,16 @@ func CanEvaluateForEstimate(expression Expr) bool {
 	})
 }
 
+// OnlyReadsThroughRoutines reports whether CanEvaluateForEstimate is false only because routines may read tables. An evaluation
+// then needs the statement's snapshot and locks, and can fail as any read does.
+func OnlyReadsThroughRoutines(expression Expr) bool {
+	return IsStatementConstant(expression) && !CanEvaluateForEstimate(expression) && !Contains(expression, func(e Expr) bool {
+		_, isCall := e.(*Call)
+		effects := GetOwnEffects(e)
+		return effects != 0 && (!isCall || effects != builtin.ReadsTables)
+	})
+}
+
 // NeedsPlan reports whether only the operator that was planned for expression may evaluate it.
 func NeedsPlan(expression Expr) bool {
 	return GetEffects(expression).HasAny(builtin.Varies) || Contains(expression, isSubquery)

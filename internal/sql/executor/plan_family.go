@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -63,7 +64,7 @@ func (x *Executor) compileFamily(st *Statement, key planKey, declaredTypes []typ
 
 // specializePlan returns the member of the family of p that suits values. Every execution must call it, because the
 // plan of the previous one may have assumptions.
-func (x *Executor) specializePlan(p *Plan, literalEnv *types.Env, values []types.Value) (*Plan, error) {
+func (x *Executor) specializePlan(p *Plan, literalEnv *types.Env, values []types.Value) (_ *Plan, err error) {
 	family := p.family
 	for _, entry := range family.used {
 		entry.MarkUsed()
@@ -74,6 +75,14 @@ func (x *Executor) specializePlan(p *Plan, literalEnv *types.Env, values []types
 	x.Context.LiteralEnv = literalEnv
 	defer func() { x.Context.LiteralEnv = nil }()
 	arguments := plan.Arguments{Context: &x.Context, Parameters: values}
+	// A routine's own query could call that routine, and a write has yet to choose its region.
+	if family.classifier.HasBoundCalls() && x.Context.Depth == 0 && x.Call.Activation == nil && !p.Effects.Has(MayWrite) {
+		if err := cmp.Or(x.Txn.UseTables(p.tableLocks), x.Txn.Schema.CheckUse()); err != nil {
+			return nil, err
+		}
+		arguments.BoundCalls = new(plan.BoundCalls)
+		defer func() { err = cmp.Or(arguments.BoundCalls.Err, err) }()
+	}
 	class := family.classifier.Classify(arguments)
 	plans := *family.specializations.Load()
 	for _, candidate := range plans {

@@ -176,7 +176,7 @@ func (e estimator) estimateLike(like *exec.Call) float64 {
 	if column.histogram == nil || !table.IsText(text.Type()) {
 		return patternSelectivity
 	}
-	key := estimateKey{getSlot(text), [2]exec.Expr{pattern, like}}
+	key := estimateKey{slot: getSlot(text), operands: [2]exec.Expr{pattern, like}}
 	return e.estimateForArguments(key, func(values evaluator) float64 {
 		value, isKnown := values.evaluate(pattern)
 		if !isKnown {
@@ -272,7 +272,7 @@ func (e estimator) estimateEquality(column columnEstimate, term comparison) floa
 	if !isList && column.histogram.MaxFraction*column.rowCount < smallRowCount {
 		return average
 	}
-	key := estimateKey{getSlot(term.subject), [2]exec.Expr{term.operand, term.operand}}
+	key := estimateKey{slot: getSlot(term.subject), operands: [2]exec.Expr{term.operand, term.operand}}
 	return e.estimateForArguments(key, func(values evaluator) float64 {
 		value, isKnown := values.evaluate(term.operand)
 		switch {
@@ -296,7 +296,7 @@ func estimateList(histogram *tablestats.Column, elements []types.Value) (selecti
 
 func (e estimator) estimateRange(bounds valueRange) float64 {
 	column, guess := e.describeColumn(bounds.subject), 1.0
-	key := estimateKey{slot: getSlot(bounds.subject)}
+	key := estimateKey{slot: getSlot(bounds.subject), isRange: true}
 	for i, bound := range [...]*comparison{bounds.lower, bounds.upper} {
 		if bound != nil {
 			key.operands[i] = bound.getSource()
@@ -318,7 +318,7 @@ func (r valueRange) estimateFraction(column columnEstimate, values evaluator) fl
 		if bound == nil {
 			continue
 		}
-		value, isKnown := values.evaluate(bound.operand)
+		value, isKnown := values.evaluateBound(bound.operand)
 		if isKnown && !value.IsNull() {
 			ends[i] = column.histogram.EstimateBelow(value, bound.operator == ">" || bound.operator == "<=")
 		} else {

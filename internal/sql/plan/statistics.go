@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
@@ -30,6 +31,14 @@ type Statistics struct {
 type Arguments struct {
 	Context    *exec.Context
 	Parameters []types.Value
+	// BoundCalls, unless nil, lets the estimate of a range call the routines in its bounds, although they may read tables.
+	BoundCalls *BoundCalls
+}
+
+// BoundCalls records the outcome of such calls.
+type BoundCalls struct {
+	// Err is the first error that the statement has not caused, such as a restart or a timeout. The statement must report it.
+	Err error
 }
 
 // evaluator computes the expressions that are constant within one execution. Without Context it knows only literals.
@@ -55,10 +64,26 @@ func (e evaluator) evaluate(expression exec.Expr) (value types.Value, isKnown bo
 	if e.Context == nil || !exec.CanEvaluateForEstimate(expression) {
 		return types.Null, false
 	}
+	value, err := e.computeValue(expression)
+	return value, err == nil
+}
+
+// evaluateBound is evaluate for the bound of a range, of which no average gives a useful estimate.
+func (e evaluator) evaluateBound(bound exec.Expr) (value types.Value, isKnown bool) {
+	if e.BoundCalls == nil || e.BoundCalls.Err != nil || !exec.OnlyReadsThroughRoutines(bound) {
+		return e.evaluate(bound)
+	}
+	value, err := e.computeValue(bound)
+	if err != nil && pgerror.GetOrigin(err) != pgerror.FromStatement {
+		e.BoundCalls.Err = err
+	}
+	return value, err == nil
+}
+
+func (e evaluator) computeValue(expression exec.Expr) (types.Value, error) {
 	state := exec.NewState(e.Context, e.layout)
 	state.Parameters = e.Parameters
-	value, err := catchError(func() types.Value { return pgerror.Must(expression.Eval(state)) })
-	return value, err == nil
+	return catchError(func() types.Value { return pgerror.Must(expression.Eval(state)) })
 }
 
 // rowEstimator returns a number of rows that depends on the arguments.
@@ -71,7 +96,12 @@ type Classifier struct {
 	layout     exec.Layout
 	// mayAssume is set if a plan for known arguments has Assumptions.
 	mayAssume bool
+	// hasBoundCalls is set if an estimator needs Arguments.BoundCalls.
+	hasBoundCalls bool
 }
+
+// HasBoundCalls reports whether Arguments.BoundCalls may change the class.
+func (c *Classifier) HasBoundCalls() bool { return c.hasBoundCalls }
 
 // Class has classBits for each estimate.
 type Class uint64
@@ -99,6 +129,8 @@ func (c *Classifier) Classify(arguments Arguments) (class Class) {
 type estimateKey struct {
 	slot     int
 	operands [2]exec.Expr
+	// isRange is set if operands are the bounds of a range.
+	isRange bool
 }
 
 // estimateForArguments returns the result of estimateRows, and makes the plan's class depend on it.
@@ -110,6 +142,9 @@ func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimat
 	classifier := &c.statistics.Classifier
 	classifier.layout = c.statement.Layout
 	isVariable := dependsOnArguments(key.operands[0]) || dependsOnArguments(key.operands[1])
+	if key.isRange && slices.ContainsFunc(key.operands[:], func(e exec.Expr) bool { return e != nil && exec.OnlyReadsThroughRoutines(e) }) {
+		isVariable, classifier.hasBoundCalls = true, true
+	}
 	if isVariable && len(classifier.estimators) < maxEstimatorCount {
 		classifier.estimators = append(classifier.estimators, estimateRows)
 	}
