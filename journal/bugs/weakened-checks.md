@@ -35,7 +35,7 @@ A mutation is an entry of `test/mutation`: it removes one rule, and its test mus
 
 | Check | How it was weakened | Outcome |
 | --- | --- | --- |
-| `TestWaitForAGlobalLockDoesNotSpreadToOtherRows` | It first exhausts the row's budget (2e14c98). | **Not restored.** The original makes a stalled writer lose its lock on a row that is not hot. No promise asks for that, and for a block one forbids it. `TestWaitForAGlobalLockSpreadsOnceWithinTheBudget` bounds the wait. |
+| `TestWaitForAGlobalLockDoesNotSpreadToOtherRows` | It first exhausts the row's budget (2e14c98). | **Restored** beside the later form: a stalled transaction that the server can repeat now loses its locks for a hold on any row. An interactive one keeps them on a row that is not hot, and `TestWaitForAGlobalLockSpreadsOnceWithinTheBudget` bounds that wait. |
 | The wait allowed by the test that made up for it | 40 ms instead of 10 (e4384f0). | **20 ms**, the leader's tick; 200 of 200 pass. 10 ms was below the tick, and is not promised. |
 | SQL histories | Bulk transactions on one seed in six instead of two, and 60 histories instead of 100 (39aa3af, 0a5f4b6). | **Restored.** 8 bulk seeds at `-concurrency 100` pass too (1,637 histories, no stall). The healthy test takes about 45 s a seed on a loaded machine. |
 | Tests of lock convoys and overtaking scans | Deleted with the queue's rewrite (2e14c98). | **Two restored**, as the scripts scans.txt (stricter: no scan passes) and convoys.txt. batches.txt corresponds to two more. Two tested yielding and a grace period of 1 s, which no longer exist and are not promised. |

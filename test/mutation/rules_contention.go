@@ -25,7 +25,7 @@ var contentionMutations = []mutation{
 		"localWaitSince) >= activityWindow", "localWaitSince) >= time.Hour"},
 	{"kv/lock", "TestScripts", "kv/lock/budget.go", "return owner.LockOptions.IsInteractive && ", "return "},
 	{"kv/lock", "TestScripts", "kv/lock/delay.go", "waiter.owner.setGlobalTxn(true)", ""},
-	{"kv/lock", "TestScripts", "kv/lock/delay.go", " && t.isHot(waiter.span.Start, waiter.mode.Changed, now)", ""},
+	{"kv/lock", "TestScripts", "kv/lock/delay.go", "t.isHot(waiter.span.Start, waiter.mode.Changed, now)", "true"},
 	{"kv/lock", "TestScripts", "kv/lock/global_txn.go", "owner.hasStalled = false", ""},
 	{"kv/lock", "TestScripts", "kv/lock/queue.go", " || q.row.hasExclusiveHold(nil)", ""},
 	{"kv/txn", "TestWinnerOfADeadlockDoesNotWaitForTheVictimsAbort", "kv/replica/leader.go",

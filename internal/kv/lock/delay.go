@@ -9,7 +9,8 @@ import (
 
 // A local transaction that waits for a cross-region one is stalled. So that the long wait does not spread to its
 // other rows, its locks count as cross-region: others precede its holds, and pass the requests that wait for it.
-// If it keeps a hold off a hot row, it loses its locks, unless its client relies on them.
+// If it keeps a hold off a row, it loses its locks, unless its client relies on them. An interactive transaction, which
+// the server cannot repeat, loses them only for a hot row.
 
 // delay names the slowest kind of lock that a waiter waits for.
 type delay uint8
@@ -61,7 +62,8 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	waiter.queue.countWaiter(waiter, 1)
 	switch {
 	case holder == nil:
-	case holder.isPreemptible() && waiter.mode.isEscrow() && t.isHot(waiter.span.Start, waiter.mode.Changed, now):
+	case holder.isPreemptible() && waiter.mode.isEscrow() &&
+		(!holder.LockOptions.IsInteractive || t.isHot(waiter.span.Start, waiter.mode.Changed, now)):
 		t.victims = append(t.victims, holder.Txn)
 		return
 	default:

@@ -70,10 +70,20 @@ func TestRowPastItsBudgetRefusesOnlyInteractiveCrossRegionExactReads(t *testing.
 }
 
 func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
+	t.Run("statement on an idle row", func(t *testing.T) { checkWaitDoesNotSpread(t, false) })
+	t.Run("block on a hot row", func(t *testing.T) { checkWaitDoesNotSpread(t, true) })
+}
+
+func checkWaitDoesNotSpread(t *testing.T, isBlock bool) {
 	runCluster(t, nil, func(c *testCluster) {
-		first, second := newKey(partitionB, "first"), newKey(partitionA, "second")
-		c.begin(1).put(first, 16).put(second, 10).commit()
-		c.exceedBudget(first)
+		first, second, begin := newKey(partitionA, "first"), newKey(partitionA, "second"), c.begin
+		if isBlock {
+			first, begin = newKey(partitionB, "first"), c.beginInteractive
+			c.begin(1).put(first, 16).put(second, 10).commit()
+			c.exceedBudget(first)
+		} else {
+			c.begin(1).put(first, 10).put(second, 10).commit()
+		}
 		remoteWriter := c.begin(4)
 		committed := startOperation(remoteWriter.update(second, remoteWriter.lock(second)-1).tryCommit)
 		results := append(c.startBuyers(second, 2), committed, startOperation(func() error {
@@ -84,7 +94,7 @@ func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
 		}))
 		time.Sleep(time.Millisecond)
 
-		writer := c.beginInteractive(2)
+		writer := begin(2)
 		writer.update(first, writer.lock(first)-1)
 		failed := startOperation(func() error {
 			defer writer.Rollback()
@@ -101,14 +111,14 @@ func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
 	})
 }
 
-// Within the budget of its first row a stalled writer keeps that lock, so the wait spreads, but only once.
+// On a row that is not hot, a stalled interactive writer keeps its lock, so the wait spreads, but only once.
 func TestWaitForAGlobalLockSpreadsOnceWithinTheBudget(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
 		c.begin(1).put(first, 10).put(second, 10).commit()
 		remoteWriter := c.begin(4)
 		committed := startOperation(remoteWriter.update(second, remoteWriter.lock(second)-1).tryCommit)
-		writer := c.begin(2)
+		writer := c.beginInteractive(2)
 		writer.update(first, writer.lock(first)-1)
 		written := startOperation(func() error { return writer.put(second, 0).tryCommit() })
 		bought := c.startBuyers(first, 1)[0]

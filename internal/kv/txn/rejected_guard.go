@@ -10,23 +10,26 @@ import (
 	"regionsql/internal/kvrow"
 )
 
-// rejection is an escrow update that one of guards has rejected. Its recorded read shares the memory of key,
+// rejection is an escrow update that one of the guards of hold has rejected. Its recorded read shares the memory of key,
 // unless a restart of its statement has discarded that read.
 type rejection struct {
-	key    []byte
-	guards []kv.Condition
+	key  []byte
+	hold *protocol.Hold
 }
 
 // convertRejectionsToConditions replaces the exact read behind a rejection with its negated guard, if the transaction
 // commits a delta of that row. Two such transactions would otherwise deadlock: each would ask for a shared lock on
-// the counter of the other's hold.
+// the counter of the other's hold. A cross-region transaction also does so without a delta, since its shared lock would
+// stop the row's writers, or be refused.
 func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 	if t.isBulk() {
 		return nil // Its reads are merged.
 	}
 	for _, rejected := range t.reads.rejections {
-		final := t.writes.find(rejected.key, t.writes.getPosition())
-		if final == nil || final.Kind != protocol.Add {
+		total := rejected.hold.Total // It only names the counters.
+		if final := t.writes.find(rejected.key, t.writes.getPosition()); final != nil && final.Kind == protocol.Add {
+			total = final.Hold.Total
+		} else if final != nil || !t.isGlobalTxn() {
 			continue
 		}
 		index := slices.IndexFunc(t.reads.spans, func(read protocol.Read) bool {
@@ -35,8 +38,8 @@ func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
 		if index < 0 {
 			continue
 		}
-		for _, guard := range rejected.guards {
-			hold := &protocol.Hold{Total: final.Hold.Total, Guards: []kv.Condition{negateCondition(guard)}}
+		for _, guard := range rejected.hold.Guards {
+			hold := &protocol.Hold{Total: total, Guards: []kv.Condition{negateCondition(guard)}}
 			negated := conditionRead{key: rejected.key, hold: hold, grantedAt: t.snapshot.timestamp, isRolledBack: true}
 			isTrue, err := t.checkConditions(ctx, []conditionRead{negated}, t.snapshot.timestamp)
 			if err != nil {
