@@ -104,6 +104,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`currval` outlived a rolled-back sequence](currval-survives-rolled-back-sequence.md) | Its OID was reused |
 | [Forwarding made serial values go backwards](forwarded-insert-makes-serial-go-backwards.md) | Only the gateway draws values |
 | [A session's own updates closed a row to it](own-updates-make-row-hot.md) | `53400` without other traffic |
+| [A deferred hold deadlocked although lines were sorted](deferred-hold-deadlock.md) | The commit gives up its holds and waits again |
 | [A sold-out row refused the commit of the other lines](sold-out-row-refused-commit.md) | A rejected guard is kept false by a hold |
 | [A lock queue grew without limit](lock-queue-grew-without-limit.md) | An overloaded row refuses its excess with `53000` |
 | [A foreign key check stopped the inserts of other children](child-search-stopped-other-inserts.md) | The search for children has a predicate |

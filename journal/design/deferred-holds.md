@@ -23,7 +23,7 @@ gateway's open deferred holds on the row. With 2,100 units and 2,500 buyers, in 
 A value does not show the granted holds of others, so the margin must also exceed their number. In `workload contention --local-buyers 300 --units 5000`
 on three nodes with zones, a margin of 256 gave 8 and 2 retries in two runs. The chosen 1,024 gave 2 in one run of six, and none in the others. Without deferral there were none.
 
-A deferral changes the order of locks, so it can cause a deadlock that sorted lines would avoid. That needs an exact lock on the row.
+A deferral changes the order of locks, so it can cause a deadlock that sorted lines would avoid. That needs an exact lock on the row, and [usually aborts nobody](../bugs/deferred-hold-deadlock.md).
 So contention turns deferral off for the whole statement, and not for one row.
 
 ## Results

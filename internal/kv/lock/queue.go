@@ -141,6 +141,8 @@ type Waiter struct {
 	ReportsStall bool
 	// IsRead lets an overloaded queue refuse the request (overload.go).
 	IsRead bool
+	// IsPreferredVictim makes the request count as the youngest of any cycle.
+	IsPreferredVictim bool
 
 	request
 	awaitsEscrow        bool

@@ -23,7 +23,7 @@ const (
 // Edge says that Waiter cannot proceed before Blocker does.
 type Edge struct {
 	Waiter, Blocker protocol.TxnID
-	// WaiterStart is the start of the first attempt of Waiter.
+	// WaiterStart is the start of the first attempt of Waiter, or hlc.MaxTimestamp for Waiter.IsPreferredVictim.
 	WaiterStart hlc.Timestamp
 	// RequestNumber tells a new wait from an earlier one that the detector has already ended.
 	RequestNumber protocol.RequestNumber
@@ -146,9 +146,11 @@ func (w *Waiter) hasSameBlockersAs(other *Waiter) bool {
 }
 
 func (w *Waiter) newEdge(blocker *Owner) Edge {
-	return Edge{
-		Waiter: w.owner.Txn, Blocker: blocker.Txn, WaiterStart: w.owner.getFirstStart(), RequestNumber: w.requestNumber,
+	edge := Edge{Waiter: w.owner.Txn, Blocker: blocker.Txn, WaiterStart: w.owner.getFirstStart(), RequestNumber: w.requestNumber}
+	if w.IsPreferredVictim {
+		edge.WaiterStart = hlc.MaxTimestamp
 	}
+	return edge
 }
 
 // FindBlocker returns one of the transactions that owner would wait for after conflict, or nil.

@@ -263,6 +263,8 @@ type Finish struct {
 	IsFromRecovery bool
 	// HasSingleHold announces that the transaction commits holds on one row only, and no global row (S17).
 	HasSingleHold bool
+	// ReleasesHolds gives up the escrow holds in each group without a logged attempt. It accompanies KeepLocks.
+	ReleasesHolds bool `version:"6"`
 	// Withdrawn lists lock requests whose responses the gateway does not use.
 	Withdrawn RequestRange
 }
@@ -281,9 +283,9 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Withdrawn.Last)
 }
 
-// codeFlags codes IsStalled and IsFromRecovery in one byte, which is the boolean IsStalled in a gateway's notice.
+// codeFlags codes three flags in one byte, which is the boolean IsStalled before cluster version 6.
 func (f *Finish) codeFlags(c *codec.Codec) {
-	const stalledFlag, recoveryFlag = 1, 2
+	const stalledFlag, recoveryFlag, releaseFlag = 1, 2, 4
 	var flags uint8
 	if f.IsStalled {
 		flags |= stalledFlag
@@ -291,8 +293,11 @@ func (f *Finish) codeFlags(c *codec.Codec) {
 	if f.IsFromRecovery {
 		flags |= recoveryFlag
 	}
+	if f.ReleasesHolds {
+		flags |= releaseFlag
+	}
 	codec.Uint(c, &flags)
 	if c.Decoding() {
-		f.IsStalled, f.IsFromRecovery = flags&stalledFlag != 0, flags&recoveryFlag != 0
+		f.IsStalled, f.IsFromRecovery, f.ReleasesHolds = flags&stalledFlag != 0, flags&recoveryFlag != 0, flags&releaseFlag != 0
 	}
 }

@@ -253,6 +253,11 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	if notice.Withdrawn.Last != 0 {
 		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn, m.NeedsLocks(notice.Txn))
 	}
+	if notice.ReleasesHolds && !m.NeedsLocks(notice.Txn) {
+		if owner := m.Leader.Locks.FindOwner(notice.Txn); owner != nil {
+			m.Leader.Locks.ReleaseEscrowHolds(owner)
+		}
+	}
 	if notice.IsGlobalTxn {
 		m.markGlobalTxn(notice, now)
 	}

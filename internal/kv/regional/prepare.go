@@ -35,6 +35,8 @@ var prepareOperationPool = sync.Pool{New: func() any {
 func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.PooledOperation {
 	o := prepareOperationPool.Get().(*prepareOperation)
 	o.Caller, o.machine, o.request = replica.Caller{State: &m.State, Responder: responder}, m, request
+	// A deferred hold is out of the order of its statements, and its gateway can end a deadlock without an error.
+	o.IsPreferredVictim = request.HasDeferredHolds && request.Mode == protocol.LockOnly
 	o.fetchedKeys = append(o.fetchedKeys[:0], request.AbsentKeys...)
 	if request.HasDeferredHolds {
 		for i := range request.Writes {

@@ -69,10 +69,10 @@ type PooledOperation interface {
 type Caller struct {
 	State     *State
 	Responder protocol.Responder
-	// ReportsStall becomes lock.Waiter.ReportsStall.
-	ReportsStall bool
-	hasWaited    bool
-	waiter       *lock.Waiter
+	// ReportsStall and IsPreferredVictim become the fields of lock.Waiter.
+	ReportsStall, IsPreferredVictim bool
+	hasWaited                       bool
+	waiter                          *lock.Waiter
 }
 
 // HasWaited implements Operation.
@@ -101,7 +101,7 @@ func (c *Caller) NewRefusal(status protocol.Status) *protocol.Response {
 func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
 	if c.waiter == nil {
 		_, isRead := operation.(*Read)
-		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall, IsRead: isRead}
+		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall, IsRead: isRead, IsPreferredVictim: c.IsPreferredVictim}
 		c.reportWait(protocol.LockWait)
 	}
 	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)

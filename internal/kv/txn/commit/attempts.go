@@ -85,6 +85,11 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn}
 }
 
+// releaseHolds is ReleaseLocks for the escrow holds alone.
+func (r *Attempts) releaseHolds() protocol.Finish {
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, ReleasesHolds: true}
+}
+
 // WithdrawRequests ends the waits of withdrawn, and releases the locks that they created.
 func (r *Attempts) WithdrawRequests(withdrawn protocol.RequestRange) protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, Withdrawn: withdrawn}

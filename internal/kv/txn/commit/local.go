@@ -150,15 +150,27 @@ func (m *Machine) abandonLocalAttempt() {
 	case protocol.Blocked, protocol.NotLeader, protocol.NotReady, protocol.Throttled:
 		// Wait, with no prepare outstanding (S14), until the group has a leader and has granted all
 		// locks. Preparing again at once would keep blocking readers in the other groups.
-		prepare.Mode, prepare.Attempt = protocol.LockOnly, m.attempts.startAttempt()
-		m.sendMessage(Locking, Message{&prepare, refusal.Group, refusal.Home})
+		m.requestLocks(prepare, refusal)
 	default:
 		m.retryAfterRefusal(refusal)
 	}
 }
 
+// requestLocks waits for the locks of prepare in the group of refusal.
+func (m *Machine) requestLocks(prepare protocol.PrepareRequest, refusal Refusal) {
+	prepare.Mode, prepare.Attempt = protocol.LockOnly, m.attempts.startAttempt()
+	prepare.HasDeferredHolds = prepare.HasDeferredHolds && !m.hasReleasedHolds
+	m.sendMessage(Locking, Message{&prepare, refusal.Group, refusal.Home})
+}
+
 func (m *Machine) handleLocks(event *Event) {
 	refusal := m.findRefusal(event.Results)
+	if prepare := m.effects.Messages[0].Request.(*protocol.PrepareRequest); refusal.Status == protocol.Deadlock && prepare.HasDeferredHolds {
+		// The cycle may exist only because a hold was deferred until after later ones. A prepare takes those again (S7).
+		m.effects.Notice, m.hasReleasedHolds = m.attempts.releaseHolds(), true
+		m.requestLocks(*prepare, refusal)
+		return
+	}
 	if refusal.Status != protocol.OK {
 		m.retryAfterRefusal(refusal)
 		return

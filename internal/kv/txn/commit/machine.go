@@ -137,6 +137,8 @@ type Machine struct {
 	effects  Effects
 
 	recheckCount, expiryCount int
+	// hasReleasedHolds is set once a deadlock of a deferred hold has been ended without an error.
+	hasReleasedHolds bool
 	// attemptStart precedes every prepare timestamp of a local attempt, and validThrough bounds them.
 	attemptStart, validThrough hlc.Timestamp
 	// commitTimestamp is the highest prepare timestamp of a local attempt.
