@@ -12,3 +12,7 @@ detector can report four before the withdrawal has reached a distant leader.
 **Cost.** A real deadlock through such a key is reported up to 1 s later. The losers still learn of the duplicate one after another, the last of nine after 3 to 6 s.
 
 **Test.** `TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey`.
+
+**Faster answers, not built.** Each loser locks the key in every region before it sees the duplicate, so the losers take a round trip each, in turn. A shared lock cannot replace that,
+since it does not wait for an exclusive lock before its prepare. A leader could answer an insert of a present key without a lock, if the gateway then abandoned its calls to the other regions.
+Or the gateway could read the key without a lock while it waits, which must not prolong `unavailable_timeout` in a cut.

@@ -44,3 +44,8 @@ Letting cross-region holds bypass a waiting lock that precedes them lowered thei
 A cross-region hold commits without its row's leader, so an exclusive lock either waits for it, for about half a second, or [precedes it and can be lost](hot-row-locks.md).
 A block that waits keeps its earlier rows locked. With `FOR UPDATE` in 5% of the carts, that would delay an estimated tenth of all checkouts, and
 [it did collapse the mix](../bugs/blocks-waited-on-hot-rows.md). So exclusion on every row and the objective of that mix contradict each other. The `COMMIT` still detects the loss.
+
+No rule of the leader avoids that choice. Let the commit record of a hold be on its way to the global leader when a lock on its row is requested. The row's leader cannot
+tell that from an open transaction, and cannot stop it. If it grants the lock before it learns the outcome, the hold may take effect while a slow client keeps the lock.
+If it waits, that takes at least a round trip to the global leader, on a row that almost always has such a hold. Logging an abort record for each preceded hold would exclude
+the idle reservation of the known-issue script, but not one in flight, which is the usual case on a hot row. So it was not built.

@@ -29,7 +29,9 @@ func TestRetryOfARejectedGuardCommitsBesideOtherUpdates(t *testing.T) {
 	runLockTest(t, func(c *lockTest) {
 		block := []string{"UPDATE accounts SET balance = balance - 500 WHERE id = 1 AND balance <= 900 AND balance >= 500", formatDeposit(2)}
 		for _, buyer := range []*pgx.Conn{c.Connect(1), c.Connect(7)} {
-			c.failAttempts(buyer, 1, formatDeposit(1), block...)
+			// A cross-region attempt fails only if its guard becomes true.
+			c.failAttempts(buyer, 1, "UPDATE accounts SET balance = balance + 500 WHERE id = 1", block...)
+			c.expectCode(c.observer, "", "UPDATE accounts SET balance = balance - 499 WHERE id = 1")
 			c.expectCode(buyer, "", "BEGIN", block[0], block[1])
 			c.expectCode(c.observer, "", formatDeposit(1))
 			c.expectCode(c.Connect(2), "55P03", "SET lock_timeout = '1s'", "UPDATE accounts SET balance = balance + 500 WHERE id = 1")
