@@ -18,3 +18,6 @@ and 104 got `53000`. The sampled commits took at most 2.5 s, and the refusals 3 
 **Cost.** A pool that grows slowly beyond 32 waiters and 2 s of work gets `53000`, where PostgreSQL would let it wait.
 
 **Tests.** `TestOverloadedLockQueueRefusesItsExcessAtOnce`, `TestLockQueueOfAFixedNumberOfClientsRefusesNone`, `TestLockQueueBehindOneLongTransactionRefusesNone`.
+
+**The work of a release.** Each release reviewed every waiter. With 1,600 clients on one row that took 37% of the leader's CPU. A local exclusive request behind a local exclusive lock
+now skips the review, which cannot change it. `BenchmarkLockHandOver/1600` went from 179 to 195 µs to 54 to 60 µs, in three alternating runs. The work is still linear in the queue's length.

@@ -299,8 +299,13 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 	t.resuming = append(t.resuming[:0], q.waiters...)
 	clear(q.waiters)
 	q.waiters, q.exactCount, q.starvingCount, q.hasCancellation = q.waiters[:0], 0, 0, false
+	isLockedLocally := q.row.isLockedOnlyLocally()
 	for _, waiter := range t.resuming {
 		if waiter.queue == nil {
+			continue
+		}
+		if isLockedLocally && waiter.awaitsOnlyLocalLock() {
+			q.insert(waiter) // A review would change nothing, and a long queue has many such waiters.
 			continue
 		}
 		if t.mustKeepWaiting(waiter) {
@@ -308,6 +313,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 			waiter.awaitsEscrow = false
 			q.insert(waiter)
 			t.reviewWaiter(waiter, now)
+			isLockedLocally = q.row.isLockedOnlyLocally()
 			continue
 		}
 		waiter.unpark()
@@ -315,7 +321,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 		isExact := !waiter.mode.isEscrow()
 		continues := yield(waiter.continuation)
 		invariant.Assert(continues, "a loop over TakeResumable runs to its end")
-		q.resumed = nil
+		q.resumed, isLockedLocally = nil, q.row.isLockedOnlyLocally()
 		if isExact && waiter.queue != q && q.load != nil {
 			q.load.recordGrant(now)
 		}
@@ -323,6 +329,17 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 	clear(t.resuming)
 	t.resuming = t.resuming[:0]
 	t.maybePromoteWaiters(q, now)
+}
+
+// isLockedOnlyLocally reports whether r, which may be nil, has an exclusive lock of a local transaction and no other lock.
+func (r *rowLock) isLockedOnlyLocally() bool {
+	return r != nil && len(r.holds) == 1 && r.holds[0].mode.IsExclusive && !r.holds[0].mode.isCrossRegion()
+}
+
+// awaitsOnlyLocalLock reports whether w is a local exclusive request in no special state, whose owner has no lock on the row.
+func (w *Waiter) awaitsOnlyLocalLock() bool {
+	return w.tier == tierDefault && w.delay == delayedLocally && w.mode.IsExclusive && !w.isCrossRegion && !w.awaitsEscrow &&
+		w.queue.row.holds[0].owner != w.owner
 }
 
 // mustKeepWaiting spares resumeQueue the tries that cannot succeed.

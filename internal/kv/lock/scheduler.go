@@ -147,8 +147,11 @@ func (t *Table) isBlockedOnlyByBypassers(w *Waiter) (isBlocked bool) {
 // findStarvingWaiter returns the oldest waiter of q that is due for a promotion, or nil.
 func (t *Table) findStarvingWaiter(q *queue, now hlc.Timestamp) (oldest *Waiter) {
 	promoted := q.waiters[:q.findPosition(&request{tier: tierPromoted, class: classCrossRegion + 1})]
+	isLockedLocally := q.row.isLockedOnlyLocally()
 	for _, waiter := range q.waiters[len(promoted):] {
 		switch {
+		case isLockedLocally && waiter.mode.IsExclusive && q.row.holds[0].owner.isOlderThan(waiter.owner):
+			// This is the usual result of isBlockedOnlyByBypassers in a long queue.
 		case now.Sub(waiter.since) < maxBypass, oldest != nil && oldest.owner.isOlderThan(waiter.owner):
 		case waiter.followsOneOf(promoted) || !t.isBlockedOnlyByBypassers(waiter):
 		case t.deniesPromotion(waiter):
