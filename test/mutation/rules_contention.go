@@ -38,7 +38,7 @@ var contentionMutations = []mutation{
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "if edge.IsQueueOrder {", "if false {"},
 	{"tools/workload/contention", "TestBlocksThatRaceForAUniqueKeyDoNotDeadlock", "kv/txn/read.go",
 		"if t.hasLostRaceForKey(batch) {", "if false {"},
-	{integrationPackage, "TestHotRowRefusesNoDecrementThatNeedsALock", "kv/txn/escrow.go", "t.ExemptFromBudget()", ""},
+	{integrationPackage, "TestHotRowRefusesNoDecrementThatNeedsALock", "kv/txn/escrow.go", "t.ExemptFromBudget()\n", "\n"},
 	{"kv/lock", "TestScripts", "kv/lock/owner.go", "cmp.Or(o.LockOptions.FirstStart, o.Txn.Start)", "o.Txn.Start"},
 	{"kv/txn", "TestDrainEndsDespiteHoldsThatTurnGlobal", "kv/regional/precedence.go",
 		"m.Leader.Locks.ReleasePassingHolds(owner)", ""},
