@@ -3,6 +3,7 @@
 #
 # Usage: change-feed.sh SERVER_BINARY SETUP faults RATE   a PostgreSQL subscriber under the shop, a repricing and faults
 #        change-feed.sh SERVER_BINARY SETUP cost RATE     the shop without a feed, with a consumer, and also with an archive
+#        change-feed.sh SERVER_BINARY SETUP publication RATE   the shop without and with a publication, alternately
 #        change-feed.sh SERVER_BINARY SETUP lag RATE      the time from the shop's commits to their arrival at a consumer
 #        change-feed.sh SERVER_BINARY SETUP rate ROWS     the CPU time of decoding, beside PostgreSQL's
 #        change-feed.sh SERVER_BINARY SETUP subscription SCALE   the rates at which a subscription copies and follows pgbench
@@ -95,9 +96,22 @@ check_subscriber() {
   grep -o 'ERROR: .\{1,70\}' "$postgres_directory/log" | tr -d 0-9 | sort | uniq -c
 }
 
+# run_phase NAME runs the shop at the rate of its caller.
+run_phase() { echo "$1: $(run_shop --rate "$rate" --duration "${DURATION_SECONDS}s" | tail -1)"; }
+
+measure_publication() {
+  local rate=$1
+  run_shop --rate "$rate" --duration 5s >/dev/null
+  for _ in 1 2 3; do
+    run_phase 'without a publication'
+    query "$url" 'CREATE PUBLICATION shop FOR ALL TABLES'
+    run_phase 'with a publication'
+    query "$url" 'DROP PUBLICATION shop'
+  done
+}
+
 measure_cost() {
   local rate=$1 consumer
-  run_phase() { echo "$1: $(run_shop --rate "$rate" --duration "${DURATION_SECONDS}s" | tail -1)"; }
   query "$url" 'CREATE PUBLICATION shop FOR ALL TABLES'
   run_shop --rate "$rate" --duration 5s >/dev/null
   run_phase 'without a feed'
@@ -185,6 +199,7 @@ url=$(jq -r '. as $c | [.nodes[] | select(.region == $c.regions[0]).sql_url] as 
 case $3 in
   faults) check_subscriber "$4" ;;
   cost) measure_cost "$4" ;;
+  publication) measure_publication "$4" ;;
   lag) measure_lag "$4" ;;
   subscription) measure_subscription "$4" ;;
   rate)
