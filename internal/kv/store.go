@@ -76,8 +76,8 @@ type ForwardResult struct {
 	Response []byte
 	// IsReceiptRefused stands for ErrReceiptRefused. The gateway then sends the statement again.
 	IsReceiptRefused bool
-	// LockWait is how long the statement has waited for locks, which a refusal must not count as unavailability.
-	LockWait time.Duration
+	// UnavailableWait is how long this run has waited for unavailable groups. A refusal counts only that much of it.
+	UnavailableWait time.Duration
 }
 
 // Session runs one transaction at a time, from one goroutine at a time. After a 40001, 40P01 or 53400, a

@@ -9,11 +9,13 @@
 | 40 replies of 1 MB needed 8 s on the link | As for the scan | The deadline moves with the age of the arriving frame |
 | A transfer of the global leadership, with a timeout of 500 ms | Refusals of the old leader counted, and those of its successor, which grants no lock below the old closed timestamp | They count like round trips while the log is closed ahead |
 | The same | Commits got an unknown outcome, and with it an abort record: those that the old leader had not yet passed to its log, those in flight when the log named the successor, and those that arrived after its exit | It refuses the first. Gateways wait a round trip for the second. A drain lasts four more round trips |
-| A forwarded write had waited for a lock when its group changed its leader (seed 6 of the audit of 0.4.0) | The successor refuses the receipt (S28), and that response reported no lock wait | It reports the wait |
+| A forwarded write had waited for a lock when its group changed its leader (seed 6 of the audit of 0.4.0) | The successor refuses the receipt (S28), and the gateway counted the whole refused run | Only its waits for unavailable groups count |
+| A forwarded write made many round trips, and was declined | Those of each run counted for up to half of the timeout | As above |
 
-[The design](../design/statement-deadline.md#evidence-of-progress) has the rule. That the last case was the audit's is inferred: the test has its timing and its error.
+[The design](../design/statement-deadline.md#evidence-of-progress) has the rule. Seed 6 of the audit repeated its refusal, 1.3 s after a transfer.
 
 **Wrong guesses.** Excusing only `NotLeader` left 2 to 7 refusals in each run of the script for the transfer, and the longer drain still left one. A trace showed each remaining cause.
+A refused receipt first reported only its lock wait. The audit failed again, since a move of a parent row spends its time on round trips.
 A full reply queue was first answered with `Throttled`, which the age of the frames made unnecessary.
 
 With 18 scans and nine nodes on 3 cores, 2 of 78 scans failed before, 1 of 220 with probes alone, and none of 505 with both changes.
@@ -24,4 +26,4 @@ the part of the transfer that exceeds half of the timeout.
 **Remains.** Before `upgrade finalize` no probe is sent. A node that gets no processor for the whole timeout is unavailable.
 
 **Tests.** `TestScanOutlastsTheTimeoutOnlyWhileItsReplicaRunsIt`, `TestLateNearbyReplicaLeavesTimeForTheHome`, `TestRepliesThatWaitForTheLinkCauseNoRefusal`,
-`TestTransferOfTheGlobalLeadershipCausesNoRefusal`, `TestCrossRegionCommitsSurviveATransferOfTheGlobalLeadership`, `TestLockWaitOfAForwardedWriteSurvivesARegionalTransfer`.
+`TestTransferOfTheGlobalLeadershipCausesNoRefusal`, `TestCrossRegionCommitsSurviveATransferOfTheGlobalLeadership`, `TestLockWaitOfAForwardedWriteSurvivesARegionalTransfer`, `TestRoundTripsOfAForwardedWriteDoNotAddUpOverItsRuns`.

@@ -22,6 +22,13 @@ So the global log now waits for them (X1, X2 and X5 in docs/safety-rules.md).
 The documented retry after `40003` takes `23505` as proof that the first attempt committed. That makes the error an acknowledgement, so a region-durable
 transaction waits before it reports one.
 
+## A group without a leader
+
+With round trips of 100 ms in virtual time, a cross-region commit takes 400 ms, and 1,000 ms if another group of its region loses its leader as it begins. The objective is 750 ms.
+The 600 ms are that group's failover: its voters withhold their votes for the lease of 500 ms (S3), and the successor waits for E. A recovery cuts all groups of a region at one timestamp,
+so the frontier cannot pass a group that closes none (X1). Meeting the objective needs a lease of about 250 ms, which a pause of that length would end, or dependencies on single groups, and with them
+a recovery without one timestamp. Neither was built. This is a calculation for these two rules, and no proof that the objective cannot be met.
+
 ## Measurements
 
 All figures are milliseconds for the shop on the default topology of 15 nodes, in the order us-east, us-west, eu-west, sa-east, ap-northeast.

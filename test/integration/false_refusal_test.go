@@ -99,3 +99,38 @@ func TestCrossRegionCommitsSurviveATransferOfTheGlobalLeadership(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+// Each run of the update makes round trips for over half of its timeout. The first ends in a refused receipt or a decline.
+func TestRoundTripsOfAForwardedWriteDoNotAddUpOverItsRuns(t *testing.T) {
+	for name, test := range map[string]struct {
+		readCount     int
+		timeout       string
+		isTransferred bool
+	}{"transfer": {12, "1s", true}, "decline": {25, "3s", false}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{})
+				writer := cluster.Connect(1)
+				servertest.Execute(t, writer, `CREATE TABLE parents (id int PRIMARY KEY, last int) WITH (home_region = 'us-west');
+					CREATE TABLE links (id int PRIMARY KEY, next int) WITH (home_region = 'eu-west', read_replicas = 0)`)
+				servertest.Execute(t, writer, "INSERT INTO parents VALUES (1, 1); INSERT INTO links SELECT id, id + 1 FROM generate_series(1, 50) id")
+				time.Sleep(5 * time.Second)
+				leader := servertest.QueryValue[clusterid.NodeID](t, writer, "SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'parents'")
+				servertest.Execute(t, writer, "SET unavailable_timeout = '"+test.timeout+"'")
+				var transfer sync.WaitGroup
+				defer transfer.Wait()
+				if test.isTransferred {
+					transfer.Go(func() {
+						time.Sleep(time.Second)
+						cluster.GetServer(leader).Placement().Replication.Drain(t.Context())
+					})
+				}
+				value := "parents.last"
+				for range test.readCount {
+					value = "(SELECT next FROM links WHERE id = " + value + ")"
+				}
+				servertest.Execute(t, writer, "UPDATE parents SET last = "+value+" WHERE id = 1")
+			})
+		})
+	}
+}

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"slices"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/clusterid"
@@ -37,8 +38,9 @@ func (g *Gateway) runForwarded(caller transport.Request) {
 		response.Status = protocol.NotReady
 	default:
 		origin := kv.ForwardOrigin{Group: request.Group, ID: kv.ForwardID{Gateway: caller.From, SentAt: request.SentAt}}
+		startedAt := time.Now()
 		if result := (*g.forwardHandler.Load())(g.ctx, origin, request.Statement); result.IsReceiptRefused {
-			response = protocol.Response{Status: protocol.NotReady, LockWait: result.LockWait}
+			response = protocol.Response{Status: protocol.NotReady, LockWait: max(time.Since(startedAt)-result.UnavailableWait, 0)}
 		} else {
 			response = protocol.Response{Rows: []kvrow.Row{result.Response}}
 		}

@@ -69,7 +69,8 @@ func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (result k
 	if result.Response = w.receipt.Result; result.Response == nil {
 		result.Response = w.encodeResponse()
 	}
-	result.LockWait = t.EndRequest().LockWait
+	result.UnavailableWait = w.getUnavailableWait()
+	t.EndRequest()
 	t.Sequences.Discard()
 	clear(w.parameters)
 	w.request, w.response, w.statement, w.plan = request{}, response{}, nil, nil
@@ -80,7 +81,17 @@ func (w *worker) serveRequest(origin kv.ForwardOrigin, encoded []byte) (result k
 func (w *worker) encodeResponse() []byte {
 	t := w.executor.Txn
 	w.response.unavailableTime, w.response.sequenceValues = t.Waits.Unavailable.Total, t.Sequences.ListCurrentValues()
+	if w.plan != nil && w.plan.Writes {
+		// The gateway counts this as a wait, to which the next run of a declined write adds its own round trips.
+		w.response.unavailableTime = min(w.response.unavailableTime, w.request.unavailableTime+w.getUnavailableWait())
+	}
 	return codec.Append(make([]byte, 0, len(w.response.rows)+16), &w.response)
+}
+
+// getUnavailableWait returns what this run has added to the statement's unavailable time, other than round trips.
+func (w *worker) getUnavailableWait() time.Duration {
+	used := &w.executor.Txn.Waits.Unavailable
+	return max(used.Total-used.RoundTrips-w.request.unavailableTime, 0)
 }
 
 func (w *worker) recordError(err error) {
