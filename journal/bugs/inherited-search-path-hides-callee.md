@@ -11,8 +11,6 @@ and the index then missed its row. So did a change of a function in the schema t
 
 **Cost.** Such a clause now protects the functions of that name in every role's schema, also if that role has written no row.
 
-**What remains.** A statement that alters no called function can still make a name denote another one: a new function earlier in the path, a renamed schema, or `DROP ... CASCADE`. PostgreSQL accepts these too.
-A refusal of every rename that changes the callees was rejected without a trial, because it would also stop the exchange of two whole schemas, each with its own tables and functions.
-A function without the clause whose result depends on the session's path is not immutable.
+**What remains.** A function without the clause whose result depends on the session's path is not immutable. [A name that came to denote another function](quoted-name-denotes-another-function.md) was fixed later.
 
-**Tests.** `internal/sql/ddl/testdata/stored_results.sql`, and the expected failure `TestRebindingAQuotedCallStillGivesAnIndexThatMissesRows`.
+**Tests.** `internal/sql/ddl/testdata/stored_results.sql`.

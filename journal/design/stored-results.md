@@ -13,7 +13,7 @@ The options below were compared by reasoning, and none was timed.
 | **Refuse while the table has rows** | Chosen. One shared lock on the empty table keeps it so. An equal definition is no change |
 
 A quoted body resolves its names at run time. Its calls are found by their tokens: in the named schema, else in the caller's, else in all. The schemas in the `SET search_path` of any function that the expression calls count too.
-Matching every schema would let one tenant's index block the functions of all others. A new overload, or a name that is built at run time, is not seen, and is left to the next section.
+Matching every schema would let one tenant's index block the functions of all others. A new overload [is refused if the body would call it](../bugs/quoted-name-denotes-another-function.md). A name that is built at run time is not seen, and is left to the next section.
 
 ## Functions that are immutable only by declaration
 

@@ -22,6 +22,7 @@ import (
 
 // redefinition is a change of an object that may change the results of expressions.
 type redefinition struct {
+	// original is nil if only the names in quoted bodies may change their meaning.
 	original schema.Descriptor
 	// affects takes expressions over the row of relation, which is in the catalog before the statement.
 	affects func(relation *schema.Table, expressions []string) bool
@@ -35,13 +36,18 @@ func (s *statement) checkStoredResults() {
 			redefinitions = append(redefinitions, r)
 		}
 	}
+	if r := s.findRebinding(); r.affects != nil {
+		redefinitions = append(redefinitions, r)
+	}
 	if redefinitions == nil {
 		return
 	}
 	for _, relation := range s.base.FilterTables(func(t *schema.Table) bool { return len(t.Indexes) > 0 && s.editor.GetTable(t.OID) != nil }) {
 		s.checkCancellation()
 		for _, r := range redefinitions {
-			s.checkRedefinition(relation, r)
+			if s.checkRedefinition(relation, r) {
+				break
+			}
 		}
 	}
 }
@@ -63,7 +69,7 @@ func (s *statement) recordFormerOverloads() {
 	}
 }
 
-func (s *statement) checkRedefinition(relation *schema.Table, r redefinition) {
+func (s *statement) checkRedefinition(relation *schema.Table, r redefinition) (requiresNoRows bool) {
 	// The change of a type also edits the table, and so has waited already.
 	if relation.Change != nil && schema.GetTypeNamespace(r.original) == 0 && r.affects(relation, copyStoredExpressions(relation)) {
 		pgerror.Raise(errChangeInProgress)
@@ -73,17 +79,20 @@ func (s *statement) checkRedefinition(relation *schema.Table, r redefinition) {
 		if !slices.ContainsFunc(s.editor.GetTable(relation.OID).ListStoredResults(), isSame) || !r.affects(relation, result.Expressions) {
 			continue
 		}
-		subject := describeObject(r.original)
+		subject := "the meaning of a name in a function's body"
 		if routine, isRoutine := r.original.(*schema.Routine); isRoutine {
 			subject = s.describeRoutine(routine)
+		} else if r.original != nil {
+			subject = describeObject(r.original)
 		}
 		s.requireNoRows(relation, &pgerror.Error{
 			Code:    pgerrcode.DependentObjectsStillExist,
 			Message: fmt.Sprintf("cannot alter %s because %s depends on it", subject, result.Description),
 			Hint:    "The stored results would no longer match. Drop the dependent object, and create it again afterwards.",
 		})
-		return
+		return true
 	}
+	return false
 }
 
 // requireNoRows makes the statement fail with failure if relation has a row, and else keeps it empty until the commit.

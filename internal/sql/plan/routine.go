@@ -28,6 +28,8 @@ type RoutineLinker interface {
 	) (exec.TriggerFunction, builtin.Effects)
 	// MayUseTables is false only if no call of routine can read or write a table in environment.
 	MayUseTables(environment *Environment, routine *schema.Routine) bool
+	// MayCall is false only if no name in the body of caller selects callee under the search path of environment.
+	MayCall(environment *Environment, caller, callee *schema.Routine) bool
 	// ListArgumentTypes returns those of each call of callee in the body of caller, if the types there select the overloads.
 	// inputTypes, unless nil, replace the declared ones of caller. It ignores dynamic statements.
 	ListArgumentTypes(

@@ -2,6 +2,7 @@ package routine
 
 import (
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,6 +21,22 @@ import (
 // schema loses under any search path.
 func (Linker) ListArgumentTypes(
 	environment *plan.Environment, caller *schema.Routine, inputTypes []types.Type, callee *schema.Routine,
+) (argumentTypes [][]types.Type, isKnown bool) {
+	return listArgumentTypes(environment, caller, inputTypes, callee, false)
+}
+
+// MayCall implements plan.RoutineLinker.
+func (Linker) MayCall(environment *plan.Environment, caller, callee *schema.Routine) bool {
+	argumentTypes, isKnown := listArgumentTypes(environment, caller, nil, callee, true)
+	isDynamic := slices.ContainsFunc(parse.ListTokens(caller.Body), func(token parse.Token) bool {
+		return token.IsString && strings.Contains(strings.ToLower(token.Text), strings.ToLower(callee.Name))
+	})
+	return !isKnown || len(argumentTypes) > 0 || isDynamic
+}
+
+// listArgumentTypes assumes that the body can also run under other search paths than that of environment, unless hasExactPath.
+func listArgumentTypes(
+	environment *plan.Environment, caller *schema.Routine, inputTypes []types.Type, callee *schema.Routine, hasExactPath bool,
 ) (argumentTypes [][]types.Type, isKnown bool) {
 	err := pgerror.Catch(func() {
 		p := pgerror.Must(getProgram(caller))
@@ -46,7 +63,7 @@ func (Linker) ListArgumentTypes(
 					argumentTypes = append(argumentTypes, call.Function.Arguments)
 				}
 			}
-			return !slices.ContainsFunc(calls, isOverload)
+			return !hasExactPath && !slices.ContainsFunc(calls, isOverload)
 		})
 	})
 	return argumentTypes, isKnown && err == nil

@@ -80,7 +80,11 @@ func (r *Routine) GetDefinition() *Routine {
 // relation may use, at any depth. The names in a quoted body are resolved only at run time, so those are estimated.
 // mayCall, unless nil, can rule out a callee that the name and the number of arguments admit.
 func (c *Catalog) ListEvaluationDependencies(relation *Table, mayCall func(caller, callee *Routine) bool, expressions ...string) []OID {
-	s := dependencySearch{Catalog: c, mayCall: mayCall, database: c.GetNamespace(relation.Namespace).Database}
+	return c.searchDependencies(relation, mayCall, expressions).found
+}
+
+func (c *Catalog) searchDependencies(relation *Table, mayCall func(caller, callee *Routine) bool, expressions []string) *dependencySearch {
+	s := &dependencySearch{Catalog: c, mayCall: mayCall, database: c.GetNamespace(relation.Namespace).Database}
 	for _, text := range expressions {
 		s.visitStoredText(text)
 	}
@@ -101,7 +105,7 @@ func (c *Catalog) ListEvaluationDependencies(relation *Table, mayCall func(calle
 			i = -1 // The literals of all visited routines may be statements, and their names may denote further objects.
 		}
 	}
-	return s.found
+	return s
 }
 
 type dependencySearch struct {
@@ -113,6 +117,8 @@ type dependencySearch struct {
 	hasExecute bool
 	// pathNamespaces are those in the SET search_path clauses of all visited routines, since a callee inherits that setting.
 	pathNamespaces []OID
+	// resolver, unless nil, has the one search path in which unqualified names are looked up.
+	resolver *Resolver
 }
 
 func (s *dependencySearch) add(oid OID) {
@@ -253,6 +259,8 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 	var matches []OID
 	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
 		matches = find(namespace.OID)
+	} else if qualifier == "" && s.resolver != nil {
+		matches = s.listVisibleMatches(find)
 	} else if qualifier == "" {
 		if matches = find(caller.Namespace); matches == nil {
 			for _, other := range s.ListNamespaces(s.database) {

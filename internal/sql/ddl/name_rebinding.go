@@ -1,0 +1,59 @@
+package ddl
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/pgnames"
+	"regionsql/internal/sql/schema"
+)
+
+// findRebinding returns the redefinition by which the statement can make a name in a quoted body denote another object,
+// or none. affects is nil if no routine or text search configuration gains or loses a qualified name.
+func (s *statement) findRebinding() redefinition {
+	getNames := func(catalog *schema.Catalog, oid schema.OID) (names [2]string) {
+		descriptor := catalog.GetDescriptor(oid)
+		if namespace := catalog.GetNamespace(schema.GetCallableNamespace(descriptor)); namespace != nil {
+			names = [2]string{namespace.Name, descriptor.GetObject().Name}
+		}
+		return names
+	}
+	hasOtherName := func(oid schema.OID) bool { return getNames(s.base, oid) != getNames(s.editor.Catalog, oid) }
+	mayRebind := func(oid schema.OID) bool {
+		old, current := s.base.GetNamespace(oid), s.editor.GetNamespace(oid)
+		return hasOtherName(oid) || old != nil && current != nil && old.Name != current.Name
+	}
+	if !slices.ContainsFunc(s.editor.ListChanged(), mayRebind) {
+		return redefinition{}
+	}
+	return redefinition{affects: func(relation *schema.Table, expressions []string) bool {
+		oldBindings := s.base.ListNameBindings(relation, expressions)
+		bindings := s.editor.ListNameBindings(s.editor.GetTable(relation.OID), expressions)
+		return slices.ContainsFunc(slices.Concat(oldBindings, bindings), func(binding schema.NameBinding) bool {
+			oid := binding.Object
+			if !hasOtherName(oid) {
+				return false
+			} else if s.isDenoted(s.base, oldBindings, oid) {
+				return !s.isDenoted(s.editor.Catalog, bindings, oid)
+			}
+			// A name that denoted nothing has contributed to no stored result.
+			name := getNames(s.editor.Catalog, oid)[1]
+			hasSameName := func(old schema.NameBinding) bool { return getNames(s.base, old.Object)[1] == name }
+			hadMeaning := slices.ContainsFunc(oldBindings, hasSameName) || pgnames.HasName(pgnames.Function, name)
+			return hadMeaning && s.isDenoted(s.editor.Catalog, bindings, oid)
+		})
+	}}
+}
+
+// isDenoted reports whether oid has one of bindings, which belong to catalog, that the argument types do not rule out.
+func (s *statement) isDenoted(catalog *schema.Catalog, bindings []schema.NameBinding, oid schema.OID) bool {
+	return slices.ContainsFunc(bindings, func(binding schema.NameBinding) bool {
+		callee := catalog.GetRoutine(oid)
+		if binding.Object != oid || callee == nil {
+			return binding.Object == oid
+		}
+		s.checkCancellation()
+		environment := s.newStoredEnvironment(catalog)
+		environment.IsStored, environment.SearchPath = false, binding.SearchPath
+		return environment.Routines.MayCall(environment, binding.Caller, callee)
+	})
+}
