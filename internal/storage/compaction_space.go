@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/kvkey"
 )
 
 // A compaction frees its input only after it has written all its output. So tables are small enough for compactions
@@ -72,4 +74,14 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		f.uncheckedBytes = 0
 	}
 	return f.File.Write(data)
+}
+
+// MaybeReclaimSpan follows the commit of a DeleteSpan, which frees no disk space while it is in a memtable. It starts a
+// flush if the span takes more than a memtable.
+func (g *GroupStore) MaybeReclaimSpan(span kvkey.Span) error {
+	byteCount, err := g.EstimateBytes(span)
+	if err == nil && byteCount > g.engine.pebbleOptions.MemTableSize {
+		_, err = g.engine.StartFlush()
+	}
+	return err
 }

@@ -133,6 +133,11 @@ func (t *Table) flushStep(through hlc.Timestamp, versions *timeline) error {
 	}
 	t.trimHistories(rows, through)
 	t.flushedRows = recycleSlice(rows, maxReusedEntries)
+	for _, span := range clears {
+		if err := t.store.MaybeReclaimSpan(span); err != nil {
+			return err
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeBuckets(through)
