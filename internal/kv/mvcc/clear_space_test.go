@@ -25,8 +25,7 @@ func TestLargeClearFreesDiskSpaceWithoutFurtherWrites(t *testing.T) {
 			rand.Read(row)
 			batch.Put(newBenchmarkKey(1, number), 1, row)
 		}
-		testutil.RequireNoError(t, batch.Commit())
-		testutil.RequireNoError(t, engine.Flush())
+		testutil.RequireNoError(t, batch.Ingest(0)) // Only a compaction would free a table of level 0.
 
 		span := kvkey.PrefixSpan(newBenchmarkKey(1, 0)[:kvkey.IndexPrefixLength])
 		table.Clear(span, bucketWidth)
