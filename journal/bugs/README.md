@@ -390,6 +390,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`COPY` of a query that writes starved](copy-of-writing-query-starves.md) | The outer statement remembers the query's effects |
 | [A large `NOTIFY` delayed all others](notifications-times-listeners.md) | A batch visits each listener once |
 | [One busy group stopped the others of its node](busy-group-stops-node.md) | It gets its own goroutine for proposals, entries, ticks and flushes |
+| [A refused load kept its disk space](refused-load-keeps-disk-space.md) | A large clear starts a flush; level 0 remains |
 | [A queue stayed collapsed after a burst](queue-collapses-after-burst.md) | The leader passes locked rows; spans of deleted rows anywhere in a scan |
 | [Long transactions multiplied the cost of every flush](pins-multiply-flush-cost.md) | A step visits only its own rows; pins share snapshots |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
