@@ -6,6 +6,7 @@ Found by a model testing at scale. The `DELETE` of a product scanned 600,000 ord
 child failed it, and its third attempt locked the whole table.
 
 **Fix.** The search passes the removed keys as its predicate, for each column that its prefix leaves open. Beyond 2 KiB of keys it passes their range.
+On three real nodes with 600,000 children, the slowest insert beside three deletions took 0.014 s instead of 0.37 s, in one run each. The 6 s were not reproduced there.
 
 **Elsewhere.** Cascades, deferred checks and a subscription's search for a row by its replica identity share that function.
 
