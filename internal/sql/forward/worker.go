@@ -44,6 +44,8 @@ type worker struct {
 	statement  *executor.Statement
 	plan       *executor.Plan
 	parameters []types.Value
+	// transit is the part of the request's way here that counts against its timeout.
+	transit time.Duration
 }
 
 func newWorker(node *Node) *worker {
@@ -83,7 +85,7 @@ func (w *worker) encodeResponse() []byte {
 	w.response.unavailableTime, w.response.sequenceValues = t.Waits.Unavailable.Total, t.Sequences.ListCurrentValues()
 	if w.plan != nil && w.plan.Writes {
 		// The gateway counts this as a wait, to which the next run of a declined write adds its own round trips.
-		w.response.unavailableTime = min(w.response.unavailableTime, w.request.unavailableTime+w.getUnavailableWait())
+		w.response.unavailableTime = min(w.response.unavailableTime, w.request.unavailableTime+w.transit+w.getUnavailableWait())
 	}
 	return codec.Append(make([]byte, 0, len(w.response.rows)+16), &w.response)
 }
@@ -161,6 +163,7 @@ func (w *worker) adoptSession() bool {
 	x.SetDatabase(request.database)
 	x.Txn.ProcessID, x.OriginRegion = request.pid, w.node.executors.Store.GetRegionName(request.gatewayRegion)
 	x.Txn.Waits.Unavailable = request.getUnavailableTime(x.Settings.UnavailableTimeout)
+	w.transit = x.Txn.Waits.Unavailable.RoundTrips
 	w.locks.deadline = request.getDeadline()
 	return true
 }
