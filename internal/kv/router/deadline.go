@@ -177,6 +177,9 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 	}
 	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
 	if areLookups := s.areRemoteLookups(calls); areLookups || handshakeWait > 0 {
+		if s.progress.hasLateProbe {
+			duration += s.progress.scanDuration
+		}
 		networkDelay := max(duration-lockWait-lagWait-roundTrip, 0)
 		handshakeDelay := min(networkDelay, handshakeWait)
 		roundTrip += handshakeDelay

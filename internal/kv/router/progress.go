@@ -29,6 +29,8 @@ type attemptProgress struct {
 	replyBacklog time.Duration
 	// isScanDenied is set if the latest result of a probe was no confirmation.
 	isScanDenied bool
+	// hasLateProbe is set if a probe has stalled, in which case scanDuration may include a stall of the request.
+	hasLateProbe bool
 	// probe is nil unless one has been sent and its result has not been taken.
 	probe *scanProbe
 }
@@ -36,7 +38,8 @@ type attemptProgress struct {
 func (p *attemptProgress) getDuration() time.Duration { return p.scanDuration + p.replyBacklog }
 
 type scanProbe struct {
-	call *Call
+	call   *Call
+	sentAt time.Time
 	// isAnswered publishes isRunning.
 	isAnswered atomic.Bool
 	isRunning  bool
@@ -50,7 +53,7 @@ func (s *Session) shouldProbe(c *Call) bool {
 }
 
 func (s *Session) sendProbe(c *Call) {
-	probe, responded := &scanProbe{call: c}, s.responded
+	probe, responded := &scanProbe{call: c, sentAt: time.Now()}, s.responded
 	s.progress.probe = probe
 	payload := codec.Append(nil, &protocol.ScanProbe{Timestamp: c.Request.(*protocol.ReadRequest).Timestamp})
 	s.router.Transport.Start(c.node, transport.Control, protocol.MethodProbeScan, payload, func(reply []byte, err error) {
@@ -67,6 +70,9 @@ func (s *Session) collectProbe(startedAt time.Time) {
 		return
 	}
 	s.progress.probe, s.progress.isScanDenied = nil, !probe.isRunning
+	if time.Since(probe.sentAt)-s.router.Transport.RoundTrip(probe.call.node) >= minStallDelay/2 {
+		s.progress.hasLateProbe = true
+	}
 	if elapsed := time.Since(startedAt); probe.isRunning && elapsed < maxThrottleDuration {
 		s.progress.scanDuration = elapsed
 		if nearby := probe.call.Nearby; nearby != nil {
