@@ -20,11 +20,10 @@ import (
 )
 
 const (
-	// An overload begins once every probe during overloadWindow, and at least minSlowProbeCount of them,
-	// took over targetQueueDelay. A burst drains within that time, and a pause delays only one probe.
-	targetQueueDelay  = 5 * time.Millisecond
-	overloadWindow    = 100 * time.Millisecond
-	minSlowProbeCount = 3
+	// An overload begins once every probe during overloadWindow, and at least two of them, took over
+	// targetQueueDelay. A burst drains within that time, and a pause delays only one probe.
+	targetQueueDelay = 5 * time.Millisecond
+	overloadWindow   = 100 * time.Millisecond
 )
 
 var (
@@ -64,10 +63,13 @@ type Controller struct {
 // NewController returns a controller that admits everything until Run detects an overload.
 func NewController() *Controller { return &Controller{waiterAdded: make(chan struct{}, 1)} }
 
-// Run probes once per window, and once per quota during an overload, until ctx ends.
+// Run probes once per tick, and once per quota during an overload, until ctx ends.
 func (c *Controller) Run(ctx context.Context, resource Resource) {
-	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
-		if resource.detectOverload(ctx) {
+	for interval := overloadWindow; ctxtime.WaitForTick(ctx, interval) == nil; {
+		start, queueDelay := time.Now(), resource.MeasureQueueDelay()
+		if interval = tickInterval; queueDelay == 0 {
+			interval = overloadWindow
+		} else if queueDelay > targetQueueDelay && c.confirmOverload(ctx, &resource, start) {
 			c.runOverload(ctx, &resource)
 		}
 	}
@@ -85,19 +87,25 @@ func (c *Controller) getLoad() localLoad {
 
 func (r *Resource) isSaturated() bool { return r.IsSaturated != nil && r.IsSaturated() }
 
-// detectOverload probes until one probe finds no queue, or all have found one for long enough.
-func (r *Resource) detectOverload(ctx context.Context) bool {
-	for start, slowCount := time.Now(), 1; r.MeasureQueueDelay() > targetQueueDelay && ctx.Err() == nil; slowCount++ {
-		if slowCount >= minSlowProbeCount && time.Since(start) >= overloadWindow {
-			return true
-		}
+// confirmOverload follows a slow probe that began at start. It probes until one probe finds no queue, or the queue has
+// lasted for long enough. New transactions then wait at once: behind a growing queue, each probe takes longer than the last.
+func (c *Controller) confirmOverload(ctx context.Context, resource *Resource, start time.Time) bool {
+	began := make(chan struct{})
+	timer := time.AfterFunc(max(overloadWindow-time.Since(start), tickInterval), func() {
+		c.isOverloaded.Store(true)
+		close(began)
+	})
+	for !c.isOverloaded.Load() && resource.MeasureQueueDelay() > targetQueueDelay && ctx.Err() == nil {
 	}
-	return false
+	if timer.Stop() {
+		return false
+	}
+	<-began
+	return true
 }
 
 // runOverload returns once there is neither a queue nor a recent backlog.
 func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
-	c.isOverloaded.Store(true)
 	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
 		waiterCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())

@@ -16,6 +16,11 @@ const (
 	maxScale         = 32
 	minLatePassCount = 4
 
+	// Costly statements or a starved node make the passes of the base quota long, and refusals wait for a pass. So on a
+	// saturated node the quota shrinks further, down to minScale, until a pass takes maxSaturatedPass.
+	maxSaturatedPass = 40 * time.Millisecond
+	minScale         = 1.0 / 16
+
 	// A node has no spare processor from maxSpareUtilization.
 	maxSpareUtilization = 0.8
 	// utilizationInterval is long against the 10 ms resolution of the kernel's processor times.
@@ -29,6 +34,7 @@ type quotaSizer struct {
 	resource      *Resource
 	scale         float64
 	latePassCount int
+	wasPassLong   bool
 }
 
 func newQuotaSizer(resource *Resource) *quotaSizer { return &quotaSizer{resource: resource, scale: 1} }
@@ -38,11 +44,19 @@ func (s *quotaSizer) getQuota() int { return int(s.scale * float64(getBaseQuota(
 func (s *quotaSizer) hasStandingQueue() bool { return s.latePassCount >= minLatePassCount }
 
 func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
-	toleratedDelay := s.resource.ToleratedDelay
-	if s.resource.isSaturated() {
+	toleratedDelay, isSaturated := s.resource.ToleratedDelay, s.resource.isSaturated()
+	if isSaturated {
 		toleratedDelay = targetQueueDelay
 	}
-	if queueDelay > toleratedDelay {
+	isLong, wasLong := isSaturated && queueDelay > maxSaturatedPass, s.wasPassLong
+	s.wasPassLong = isLong
+	if isLong && wasLong {
+		s.scale = max(min(s.scale, 1)*max(maxSaturatedPass.Seconds()/queueDelay.Seconds(), 0.5), minScale)
+	} else if s.scale < 1 {
+		if !isLong {
+			s.scale = min(s.scale*growthFactor, 1)
+		}
+	} else if queueDelay > toleratedDelay {
 		if s.latePassCount++; s.hasStandingQueue() {
 			s.scale = max(s.scale/growthFactor, 1)
 		}

@@ -9,14 +9,16 @@ const (
 	// A tick is late if even its fastest call or probe has queued for longer than is tolerated. A lost packet or a
 	// descheduled processor delays only some, so only minLateTickCount of them in a row are a standing queue.
 	minLateTickCount = 4
-	// rateTickCount ticks make up the estimate of a destination's throughput.
-	rateTickCount = 16
+	// The estimate of a destination's throughput covers minRateTickCount ticks, or two durations of a call if that is longer.
+	minRateTickCount, maxRateTickCount = 16, 96
 
 	// Other regions yield to the destination's own, whose transactions have the shorter objective.
 	toleratedNearbyDelay  = 50 * time.Millisecond
 	toleratedDistantDelay = 35 * time.Millisecond
-	// toleratedLogDelay is higher, because a slow disk that is not saturated gains nothing from fewer writes.
+	// A slow disk that is not saturated gains nothing from fewer writes. So a window only stops growing at
+	// toleratedLogDelay, and shrinks from maxLogDelay.
 	toleratedLogDelay = 250 * time.Millisecond
+	maxLogDelay       = 750 * time.Millisecond
 
 	// A window that delays transactions grows by growthFactor in each round of calls, or doubles while it finds no queue.
 	emptyQueueGrowthFactor = 2
@@ -67,7 +69,7 @@ type window struct {
 	minQueueDelay, minLogDelay minimum
 
 	// ticks is a ring of the latest ticks.
-	ticks     [rateTickCount]tickSummary
+	ticks     [maxRateTickCount]tickSummary
 	tickIndex int
 	// These count consecutive late ticks. A tick without a sample changes neither.
 	lateQueueTickCount, lateLogTickCount int
@@ -126,7 +128,7 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 	switch {
 	case !hasSample:
 	case w.hasStandingQueue() && w.limit == 0:
-		w.limit = w.computeLimit()
+		w.limit = min(w.computeLimit(), callCount+extraCallCount)
 	case w.hasStandingQueue():
 		w.limit = min(w.computeLimit(), grownLimit)
 	case w.lateQueueTickCount+w.lateLogTickCount == 0:
@@ -152,11 +154,11 @@ func (w *window) summarizeTick(localDelay time.Duration, now time.Time) {
 		w.logExcess, w.lateLogTickCount = 0, 0
 	}
 	toleratedTime := w.totalDuration - queueExcess*time.Duration(w.endedCount)
-	if w.logExcess > 0 {
+	if logDelay := toleratedLogDelay + w.logExcess; logDelay > maxLogDelay {
 		// Only some of the calls log, so this is a ratio.
-		toleratedTime = time.Duration(float64(toleratedTime) * toleratedLogDelay.Seconds() / (toleratedLogDelay + w.logExcess).Seconds())
+		toleratedTime = time.Duration(float64(toleratedTime) * maxLogDelay.Seconds() / logDelay.Seconds())
 	}
-	w.tickIndex = (w.tickIndex + 1) % rateTickCount
+	w.tickIndex = (w.tickIndex + 1) % maxRateTickCount
 	w.ticks[w.tickIndex] = tickSummary{now.Sub(w.startedAt), toleratedTime}
 	if w.endedCount > 0 {
 		w.meanDuration = w.totalDuration / time.Duration(w.endedCount)
@@ -175,15 +177,15 @@ func countLateTick(delay minimum, toleratedDelay time.Duration, lateTickCount *i
 	return 0
 }
 
-// computeLimit uses the higher of two estimates, because the long one may include a stall that is over.
+// computeLimit uses the highest mean over the latest ticks, because calls end in batches, and a stall may be over.
 func (w *window) computeLimit() int {
 	var sum tickSummary
 	callCount := 0
-	for age := range rateTickCount {
-		tick := w.ticks[(w.tickIndex+rateTickCount-age)%rateTickCount]
+	for age := range min(max(int(2*w.meanDuration/tickInterval), minRateTickCount), maxRateTickCount) {
+		tick := w.ticks[(w.tickIndex+maxRateTickCount-age)%maxRateTickCount]
 		sum.duration += tick.duration
 		sum.toleratedTime += tick.toleratedTime
-		if age+1 == minLateTickCount || age+1 == rateTickCount {
+		if age+1 >= minLateTickCount {
 			callCount = max(callCount, int(sum.toleratedTime/max(sum.duration, 1)))
 		}
 	}

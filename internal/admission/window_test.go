@@ -32,6 +32,8 @@ func (r *resourceModel) reserve(arrival time.Time) time.Time {
 type leaderModel struct {
 	roundTrip, syncTime, lockWait time.Duration
 	processor, disk               resourceModel
+	// With isBatched a sync begins only when the previous one has ended.
+	isBatched bool
 	// stallInterval, unless 0, is the period of a stall of the processor for stallDuration.
 	stallInterval, stallDuration time.Duration
 
@@ -68,7 +70,11 @@ func (m *leaderModel) getDelay(isCall bool) time.Duration {
 	if !isCall {
 		return max(m.processor.freeAt.Sub(now), arrival.Sub(now))
 	}
-	return m.disk.reserve(m.processor.reserve(arrival)).Sub(now) + m.syncTime
+	writtenAt := m.disk.reserve(m.processor.reserve(arrival))
+	if m.isBatched {
+		writtenAt = writtenAt.Truncate(m.syncTime).Add(m.syncTime)
+	}
+	return writtenAt.Sub(now) + m.syncTime
 }
 
 // loadResult describes the transactions that one offerLoad has started.
@@ -150,7 +156,7 @@ func TestOverloadedLeaderKeepsItsThroughputAndAShortQueue(t *testing.T) {
 		}{
 			"a nearby processor":  {&leaderModel{processor: bottleneck}, 150 * time.Millisecond},
 			"a distant processor": {&leaderModel{processor: bottleneck, roundTrip: wanRoundTrip}, 150 * time.Millisecond},
-			"a disk":              {&leaderModel{disk: bottleneck}, 500 * time.Millisecond},
+			"a disk":              {&leaderModel{disk: bottleneck}, 1000 * time.Millisecond},
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				m := test.leaderModel
@@ -172,6 +178,18 @@ func TestOverloadedLeaderKeepsItsThroughputAndAShortQueue(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestVerySlowDiskKeepsItsThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &leaderModel{syncTime: 600 * time.Millisecond, isBatched: true}
+		m.start(t, 3)
+		m.offerLoad(modelCapacity, 6*time.Second, getDistinctKey)
+		result := m.offerLoad(modelCapacity, 3*time.Second, getDistinctKey)
+		if m.transactions.Wait(); result.committedCount < 3*modelCapacity*7/10 {
+			t.Errorf("%+v, expected 70%% of %d commits a second", *result, modelCapacity)
+		}
+	})
 }
 
 func TestHotRowsDoNotDisplaceOtherRowsOfTheirGroup(t *testing.T) {
