@@ -65,7 +65,7 @@ func (d *Destination) admitWaitersLocked(maxCount int) {
 func (d *Destination) recordProbe(queueDelay time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.window.recordQueueDelay(queueDelay)
+	d.window.fastest.addSample(queueDelay)
 }
 
 // runTick updates the window, and refuses waiters. It returns the node to probe, or 0 if there are too few calls for a queue.

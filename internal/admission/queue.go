@@ -37,7 +37,7 @@ const (
 	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals. A waiter that is not yet
 	// refused costs nothing, so further ones wait until maxSustainedTimeout.
 	refusalsPerAdmission = 1
-	maxSustainedTimeout  = 250 * time.Millisecond
+	maxSustainedTimeout  = 200 * time.Millisecond
 )
 
 var keySeed = maphash.MakeSeed()

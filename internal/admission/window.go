@@ -6,8 +6,7 @@ import (
 
 const (
 	tickInterval = 25 * time.Millisecond
-	// A tick is late if even its fastest call or probe has queued for longer than is tolerated. A lost packet or a
-	// descheduled processor delays only some, so only minLateTickCount of them in a row are a standing queue.
+	// A lost packet or a descheduled processor makes a tick late, so only minLateTickCount in a row are a standing queue.
 	minLateTickCount = 4
 	// The estimate of a destination's throughput covers minRateTickCount ticks, or two durations of a call if that is longer.
 	minRateTickCount, maxRateTickCount = 16, 96
@@ -15,42 +14,78 @@ const (
 	// Other regions yield to the destination's own, whose transactions have the shorter objective.
 	toleratedNearbyDelay  = 50 * time.Millisecond
 	toleratedDistantDelay = 35 * time.Millisecond
+	// toleratedDistantMeanDelay allows for retransmissions.
+	toleratedDistantMeanDelay = 150 * time.Millisecond
 	// A slow disk that is not saturated gains nothing from fewer writes. So a window only stops growing at
 	// toleratedLogDelay, and shrinks from maxLogDelay.
 	toleratedLogDelay = 250 * time.Millisecond
 	maxLogDelay       = 750 * time.Millisecond
 
-	// A window that delays transactions grows by growthFactor in each round of calls, or doubles while it finds no queue.
+	// A window that delays transactions grows by growthFactor in each round, which is the duration of a call or the time
+	// to detect a queue. It doubles instead once minEmptyTickCount ticks in a row have had no delay over emptyQueueDelay.
+	minRoundDuration       = minLateTickCount * tickInterval
 	emptyQueueGrowthFactor = 2
 	emptyQueueDelay        = 10 * time.Millisecond
+	minEmptyTickCount      = 6
 
 	minCallLimit = 16
 	// extraCallCount calls of each gateway may queue beyond the tolerated delay. So the windows of all converge to equal rates.
 	extraCallCount = 8
 )
 
+// DelayKind says what the delay of a call includes.
+type DelayKind uint8
+
+const (
+	// UnknownDelay is that of a call that failed, was repeated, or had a large response.
+	UnknownDelay DelayKind = iota
+	// ServiceDelay includes the waits for a processor and for the replica's mutex.
+	ServiceDelay
+	// LogDelay also includes the logging of an entry.
+	LogDelay
+)
+
 // CallResult describes a call that has ended.
 type CallResult struct {
 	// Duration includes all attempts.
 	Duration time.Duration
-	// HasDelay is set if the first attempt was answered. Delay is then Duration without the round trip, and without the
-	// waits for locks and timestamps that the replica has reported.
-	HasDelay bool
-	Delay    time.Duration
-	// IncludesLog is set if Delay includes the logging of an entry.
-	IncludesLog bool
-	IsDistant   bool
+	// Delay is Duration without the round trip, and without the waits for locks and timestamps that the replica has reported.
+	Delay     time.Duration
+	Kind      DelayKind
+	IsDistant bool
 }
 
-// minimum is the lowest of some durations. The zero value has none.
-type minimum struct {
-	value time.Duration
-	isSet bool
+// delaySignal follows one kind of delay from tick to tick.
+type delaySignal struct {
+	// These describe the samples of the current tick.
+	count        int
+	minimum, sum time.Duration
+
+	// delay is that of the latest tick with a sample, at sampledAt. lateTickCount counts such ticks in a row.
+	delay         time.Duration
+	sampledAt     time.Time
+	lateTickCount int
 }
 
-func (m *minimum) add(value time.Duration) {
-	if !m.isSet || value < m.value {
-		*m = minimum{value, true}
+func (s *delaySignal) addSample(delay time.Duration) {
+	if s.count == 0 || delay < s.minimum {
+		s.minimum = delay
+	}
+	s.count++
+	s.sum += delay
+}
+
+func (s *delaySignal) getMean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
+
+// endTick takes the delay of the current tick, which counts if that has a sample.
+func (s *delaySignal) endTick(now time.Time, delay, toleratedDelay time.Duration) {
+	if s.count > 0 {
+		if s.lateTickCount++; delay <= toleratedDelay {
+			s.lateTickCount = 0
+		}
+		s.count, s.sum, s.delay, s.sampledAt = 0, 0, delay, now
+	} else if now.Sub(s.sampledAt) >= recoveryTime+s.delay {
+		*s = delaySignal{}
 	}
 }
 
@@ -62,23 +97,21 @@ type window struct {
 	limit     int
 	isDistant bool
 
+	// fastest follows the minimum of all calls and probes, service the mean of ServiceDelay, and log the minimum of LogDelay.
+	fastest, service, log delaySignal
+
 	// These describe the current tick.
-	startedAt                  time.Time
-	endedCount                 int
-	totalDuration              time.Duration
-	minQueueDelay, minLogDelay minimum
+	startedAt     time.Time
+	endedCount    int
+	totalDuration time.Duration
 
 	// ticks is a ring of the latest ticks.
 	ticks     [maxRateTickCount]tickSummary
 	tickIndex int
-	// These count consecutive late ticks. A tick without a sample changes neither.
-	lateQueueTickCount, lateLogTickCount int
-	// logExcess is by how much the latest tick that logged was late, at loggedAt.
-	logExcess time.Duration
-	loggedAt  time.Time
 	// meanDuration is that of the latest tick in which a call ended.
-	meanDuration time.Duration
-	lastNeededAt time.Time
+	meanDuration   time.Duration
+	lastNeededAt   time.Time
+	emptyTickCount int
 }
 
 type tickSummary struct {
@@ -90,21 +123,23 @@ type tickSummary struct {
 func (w *window) recordCall(result CallResult) {
 	w.endedCount++
 	w.totalDuration += result.Duration
-	if !result.HasDelay {
+	switch result.Kind {
+	case UnknownDelay:
 		return
+	case ServiceDelay:
+		w.service.addSample(result.Delay)
+	case LogDelay:
+		w.log.addSample(result.Delay)
 	}
 	w.isDistant = result.IsDistant
-	w.recordQueueDelay(result.Delay)
-	if result.IncludesLog {
-		w.minLogDelay.add(result.Delay)
-	}
+	w.fastest.addSample(result.Delay)
 }
 
-func (w *window) recordQueueDelay(delay time.Duration) { w.minQueueDelay.add(delay) }
-
-func (w *window) hasStandingQueue() bool {
-	return max(w.lateQueueTickCount, w.lateLogTickCount) >= minLateTickCount
+func (w *window) countLateTicks() int {
+	return max(w.fastest.lateTickCount, w.service.lateTickCount, w.log.lateTickCount)
 }
+
+func (w *window) hasStandingQueue() bool { return w.countLateTicks() >= minLateTickCount }
 
 // endTick updates limit. localDelay is the wait for the gateway's own processors, which every sample includes.
 func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters bool) {
@@ -113,17 +148,18 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 		*w = window{isDistant: w.isDistant, startedAt: now}
 		return
 	}
-	hasSample, duration := w.minQueueDelay.isSet, now.Sub(w.startedAt)
-	factor := growthFactor
-	if w.minQueueDelay.value < emptyQueueDelay+localDelay && w.minLogDelay.value < toleratedLogDelay/2 {
+	hasSample, duration := w.fastest.count > 0, now.Sub(w.startedAt)
+	// A longer wait means that the running transactions are too many, which no quota of starts corrects.
+	w.summarizeTick(min(localDelay, toleratedLocalDelay), now)
+
+	grownLimit, factor := w.limit, growthFactor
+	if w.emptyTickCount++; max(w.fastest.delay, w.service.delay) > emptyQueueDelay || w.log.delay > toleratedLogDelay/2 {
+		w.emptyTickCount = 0
+	} else if w.emptyTickCount >= minEmptyTickCount {
 		factor = emptyQueueGrowthFactor
 	}
-	w.summarizeTick(localDelay, now)
-
-	grownLimit := w.limit
 	if hasWaiters {
-		// The effect of a larger window shows only after a call's duration.
-		grownLimit += 1 + int((factor-1)*float64(w.limit)*duration.Seconds()/max(w.meanDuration, duration).Seconds())
+		grownLimit += 1 + int((factor-1)*float64(w.limit)*duration.Seconds()/max(w.meanDuration, duration, minRoundDuration).Seconds())
 	}
 	switch {
 	case !hasSample:
@@ -131,7 +167,7 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 		w.limit = min(w.computeLimit(), callCount+extraCallCount)
 	case w.hasStandingQueue():
 		w.limit = min(w.computeLimit(), grownLimit)
-	case w.lateQueueTickCount+w.lateLogTickCount == 0:
+	case w.countLateTicks() == 0:
 		w.limit = grownLimit
 	}
 	if hasWaiters || hasSample && w.hasStandingQueue() {
@@ -141,40 +177,26 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 	}
 }
 
-// summarizeTick moves the samples of the current tick to ticks and to the counts of late ticks.
+// summarizeTick moves the samples of the current tick to the signals and to ticks.
 func (w *window) summarizeTick(localDelay time.Duration, now time.Time) {
-	toleratedDelay := toleratedNearbyDelay
+	toleratedDelay, toleratedMeanDelay := toleratedNearbyDelay, toleratedNearbyDelay
 	if w.isDistant {
-		toleratedDelay = toleratedDistantDelay
+		toleratedDelay, toleratedMeanDelay = toleratedDistantDelay, toleratedDistantMeanDelay
 	}
-	queueExcess := countLateTick(w.minQueueDelay, toleratedDelay+localDelay, &w.lateQueueTickCount)
-	if w.minLogDelay.isSet {
-		w.logExcess, w.loggedAt = countLateTick(w.minLogDelay, toleratedLogDelay+localDelay, &w.lateLogTickCount), now
-	} else if now.Sub(w.loggedAt) >= recoveryTime+w.logExcess {
-		w.logExcess, w.lateLogTickCount = 0, 0
-	}
-	toleratedTime := w.totalDuration - queueExcess*time.Duration(w.endedCount)
-	if logDelay := toleratedLogDelay + w.logExcess; logDelay > maxLogDelay {
-		// Only some of the calls log, so this is a ratio.
-		toleratedTime = time.Duration(float64(toleratedTime) * maxLogDelay.Seconds() / logDelay.Seconds())
-	}
+	w.fastest.endTick(now, w.fastest.minimum-localDelay, toleratedDelay)
+	w.service.endTick(now, w.service.getMean()-localDelay, toleratedMeanDelay)
+	w.log.endTick(now, w.log.minimum-localDelay, toleratedLogDelay)
+
+	toleratedTime := w.totalDuration - max(w.fastest.delay-toleratedDelay, 0)*time.Duration(w.endedCount)
+	// These two delays apply only to some of the calls, so they are ratios.
+	ratio := min(1, toleratedMeanDelay.Seconds()/max(w.service.delay, 1).Seconds(), maxLogDelay.Seconds()/max(w.log.delay, 1).Seconds())
+	toleratedTime = max(min(toleratedTime, time.Duration(ratio*float64(w.totalDuration))), 0)
 	w.tickIndex = (w.tickIndex + 1) % maxRateTickCount
 	w.ticks[w.tickIndex] = tickSummary{now.Sub(w.startedAt), toleratedTime}
 	if w.endedCount > 0 {
 		w.meanDuration = w.totalDuration / time.Duration(w.endedCount)
 	}
-	w.startedAt, w.endedCount, w.totalDuration, w.minQueueDelay, w.minLogDelay = now, 0, 0, minimum{}, minimum{}
-}
-
-// countLateTick returns by how much delay exceeds toleratedDelay, or 0.
-func countLateTick(delay minimum, toleratedDelay time.Duration, lateTickCount *int) (excess time.Duration) {
-	if delay.value > toleratedDelay {
-		*lateTickCount++
-		return delay.value - toleratedDelay
-	} else if delay.isSet {
-		*lateTickCount = 0
-	}
-	return 0
+	w.startedAt, w.endedCount, w.totalDuration = now, 0, 0
 }
 
 // computeLimit uses the highest mean over the latest ticks, because calls end in batches, and a stall may be over.

@@ -34,6 +34,8 @@ type leaderModel struct {
 	processor, disk               resourceModel
 	// With isBatched a sync begins only when the previous one has ended.
 	isBatched bool
+	// hasBusyMutex makes disk stand for the replica's mutex, which no probe waits for either.
+	hasBusyMutex bool
 	// stallInterval, unless 0, is the period of a stall of the processor for stallDuration.
 	stallInterval, stallDuration time.Duration
 
@@ -106,7 +108,11 @@ func (m *leaderModel) runTransaction(gateway *Gateway, key []byte, result *loadR
 		delay = m.getDelay(true)
 		duration := m.roundTrip + delay + m.lockWait
 		time.Sleep(duration)
-		destination.EndCall(CallResult{Duration: duration, HasDelay: true, Delay: delay, IncludesLog: m.lockWait == 0, IsDistant: m.roundTrip > 0})
+		kind := LogDelay
+		if m.lockWait > 0 || m.hasBusyMutex {
+			kind = ServiceDelay
+		}
+		destination.EndCall(CallResult{Duration: duration, Delay: delay, Kind: kind, IsDistant: m.roundTrip > 0})
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -156,6 +162,7 @@ func TestOverloadedLeaderKeepsItsThroughputAndAShortQueue(t *testing.T) {
 		}{
 			"a nearby processor":  {&leaderModel{processor: bottleneck}, 150 * time.Millisecond},
 			"a distant processor": {&leaderModel{processor: bottleneck, roundTrip: wanRoundTrip}, 150 * time.Millisecond},
+			"a mutex":             {&leaderModel{disk: bottleneck, hasBusyMutex: true}, 150 * time.Millisecond},
 			"a disk":              {&leaderModel{disk: bottleneck}, 1000 * time.Millisecond},
 		} {
 			synctest.Test(t, func(t *testing.T) {

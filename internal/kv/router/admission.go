@@ -25,49 +25,56 @@ func (c *Call) GetDestination() admission.DestinationID {
 func (c *Call) logsEntry() bool {
 	switch request := c.Request.(type) {
 	case *protocol.PrepareRequest:
-		return len(request.Writes) > 0
+		return true
 	case *protocol.EscrowRequest:
 		return request.Attempt != 0
 	}
 	return false
 }
 
-// beginCountedCalls follows the first attempts of calls. A call counts until its last attempt, so a window outlasts a
-// failover. The reads that this node serves wait only for its processors, which have their own admission.
-func (s *Session) beginCountedCalls(calls []*Call, startedAt time.Time) {
-	s.countedAt = startedAt
-	for _, c := range calls {
-		if c.isInFlight && (c.node != s.router.Node || c.logsEntry()) {
-			c.destination = s.admission.BeginCall(c.GetDestination(), c.node)
-		}
+// maybeCountCall precedes an attempt of c. A call counts until its last attempt, so a window outlasts a failover. The
+// reads without locks that this node serves are left to the admission for its processors.
+func (s *Session) maybeCountCall(c *Call) {
+	if !s.countsCalls || c.destination != nil {
+		return
+	}
+	if read, isRead := c.Request.(*protocol.ReadRequest); c.node == s.router.Node && isRead && !read.TakesLocks() {
+		return
+	}
+	if c.destination = s.admission.BeginCall(c.GetDestination(), c.node); s.countedAt.IsZero() {
+		s.countedAt = time.Now()
 	}
 }
 
 // endCountedCalls measures calls together, since they are awaited together.
 func (s *Session) endCountedCalls(calls []*Call) {
-	if s.countedAt.IsZero() {
+	if s.countsCalls = false; s.countedAt.IsZero() {
 		return
 	}
-	result := admission.CallResult{Duration: time.Since(s.countedAt), HasDelay: true}
+	result := s.measureCalls(calls, time.Since(s.countedAt))
 	s.countedAt = time.Time{}
-	var expectedDuration, reportedWait time.Duration
-	for _, c := range calls {
-		if c.Response == nil || c.Response.Status.IsTransient() || c.slot != &c.firstSlot {
-			result.HasDelay = false
-			break
-		}
-		wait := c.Response.LockWait + c.Response.LagWait
-		expectedDuration, reportedWait = max(expectedDuration, s.router.Transport.RoundTrip(c.node)+wait), max(reportedWait, wait)
-	}
-	result.Delay = result.Duration - expectedDuration
 	for _, c := range calls {
 		if c.destination != nil {
-			// A reported wait lasts until the response, so it includes the logging.
-			result.IncludesLog = result.HasDelay && reportedWait == 0 && c.logsEntry() &&
-				(c.Response.Status == protocol.OK || c.Response.Status == protocol.Committed)
 			result.IsDistant = s.router.Transport.RoundTrip(c.node) >= minDuplicatedRoundTrip
 			c.destination.EndCall(result)
 			c.destination = nil
 		}
 	}
+}
+
+func (s *Session) measureCalls(calls []*Call, duration time.Duration) admission.CallResult {
+	result := admission.CallResult{Duration: duration, Delay: duration, Kind: admission.ServiceDelay}
+	for _, c := range calls {
+		response := c.Response
+		if response == nil || response.Status.IsTransient() || c.slot != &c.firstSlot || response.CountBytes() > maxLookupBytes {
+			return admission.CallResult{Duration: duration}
+		}
+		wait := response.LockWait + response.LagWait
+		result.Delay = min(result.Delay, duration-s.router.Transport.RoundTrip(c.node)-wait)
+		// A reported wait lasts until the response, so it includes the logging.
+		if wait == 0 && c.logsEntry() && (response.Status == protocol.OK || response.Status == protocol.Committed) {
+			result.Kind = admission.LogDelay
+		}
+	}
+	return result
 }

@@ -38,9 +38,10 @@ type Session struct {
 	router      *Router
 	transaction Transaction
 	responded   *eventloop.Signal `prefetch:"follow"`
-	// admission, unless nil, counts the calls. countedAt is when it began to count those of the running RunCalls, or zero.
-	admission *admission.Ticket
-	countedAt time.Time
+	// admission, unless nil, counts the calls of RunCalls, which sets countsCalls. countedAt is when the first was sent, or zero.
+	admission   *admission.Ticket
+	countsCalls bool
+	countedAt   time.Time
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
@@ -119,7 +120,9 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 	if options.WaitsForLocks {
 		s.beginLockRequest()
 	}
-	defer s.endCountedCalls(calls)
+	if s.countsCalls = s.admission != nil; s.countsCalls {
+		defer s.endCountedCalls(calls)
+	}
 	var initialWait time.Duration
 	for attempt := 0; ; attempt++ {
 		s.deadline.expireWaits()
@@ -134,10 +137,6 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			return nil
 		}
 		startedAt := time.Now()
-		if attempt == 0 && s.admission != nil {
-			s.beginCountedCalls(calls, startedAt)
-		}
-		s.progress = attemptProgress{}
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
 		}
@@ -299,6 +298,7 @@ func (s *Session) StartCalls(calls []*Call) {
 			c.slot = new(responseSlot)
 		}
 		c.slot.responded, c.isInFlight = s.responded, true
+		s.maybeCountCall(c)
 		if c.node == r.Node {
 			localCalls = append(localCalls, c)
 		} else {
