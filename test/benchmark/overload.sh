@@ -13,11 +13,11 @@
 #             stays within twice that before (goal 5)
 #
 # Usage: overload.sh SERVER_BINARY [LOAD[:CAPACITY]]...
-# CASES lists the multiples; 4-kill also kills the leader of the load's rows 2 s into the overload. us-east gets
-# HOME_CORE_COUNT of the server cores, and shares each with HOME_BUSY_LOOP_COUNT busy loops, so that the driver and the other
-# regions can offer four times its capacity. cluster.sh describes further variables. It needs psql.
+# CASES lists the multiples; 4-kill also kills the leader of the load's rows 2 s into the overload. Each node of us-east has
+# one core. In the sale they share one, with HOME_BUSY_LOOP_COUNT busy loops, so that the other regions can offer four times
+# the capacity. That needs 32 cores in all. cluster.sh describes further variables. It needs psql.
 set -euo pipefail
-: "${PRODUCT_COUNT:=20000}" "${CASES:=2 4 4-kill}" "${HOME_CORE_COUNT:=1}" "${HOME_BUSY_LOOP_COUNT:=0}" "${MIX_RATE:=75}"
+: "${PRODUCT_COUNT:=20000}" "${CASES:=2 4 4-kill}" "${HOME_BUSY_LOOP_COUNT:=0}" "${MIX_RATE:=75}" "${SIM_FLAGS:=--processors-per-node 2}"
 # shellcheck source=test/benchmark/cluster.sh
 source "$(dirname "$0")/cluster.sh"
 ulimit -n "$(ulimit -Hn)"
@@ -26,18 +26,21 @@ run_sql() {
   psql "$(jq -r '.nodes[-1].sql_url' "$cluster")" --no-psqlrc --quiet --tuples-only --no-align --set ON_ERROR_STOP=1 --command "$1"
 }
 
+# pin_nodes LOAD
 pin_nodes() {
-  jq -r '.nodes[] | "\(.pid) \(.region)"' "$cluster" | while read -r pid region; do
-    taskset -apc "$([[ $region == us-east ]] && echo "$home_cores" || echo "$other_cores")" "$pid" >/dev/null
+  local index=0 pid cores
+  for pid in $(jq '.nodes[].pid' "$cluster"); do # The first three are in us-east.
+    index=$((index + 1)) cores=4-
+    ((index > 3)) || cores=$([[ $1 == sale ]] && echo 1 || echo $index)
+    taskset -apc "$(cut -d, -f"$cores" <<<"$server_cores")" "$pid" >/dev/null
   done
 }
 
-# start_busy_loops gives each its own session, which has the CPU share of one node. They end with this script.
+# start_busy_loops gives each its own session, which has the CPU share of one node. They run while the file busy exists.
 start_busy_loops() {
-  for core in ${home_cores//,/ }; do
-    for ((i = 0; i < HOME_BUSY_LOOP_COUNT; i++)); do
-      setsid taskset -c "$core" sh -c "while kill -0 $$ 2>/dev/null; do :; done" &
-    done
+  touch "$directory/busy"
+  for ((i = 0; i < HOME_BUSY_LOOP_COUNT; i++)); do
+    setsid taskset -c "${server_cores%%,*}" sh -c "while [ -e '$directory/busy' ]; do :; done" &
   done
 }
 
@@ -65,11 +68,10 @@ definitions='
   def get_percentage(get_count): [.[].timeline[2:8][]] | 100 * (map(get_count) | add // 0) / ([map(.count) | add, 1] | max) | . * 10 | round / 10;
   def mark($is_met): (if $is_met then "" else "!" end) + tostring;'
 
-# measure_capacity LOAD raises the rate by a third each second, from below the capacity of the home's share of the cores.
+# measure_capacity LOAD raises the rate by a third each second, from below the capacity.
 measure_capacity() {
-  local -A first_rates=([shop]=150 [sale]=1200 [queue]=800)
-  local first_rate=$((first_rates[$1] * HOME_CORE_COUNT * 3 / (3 + HOME_BUSY_LOOP_COUNT)))
-  run_load "$1" "$(jq -nr --argjson rate $first_rate '[range(9) | $rate * pow(4 / 3; [., 7] | min) | round] | join(",")')"
+  local -A first_rates=([shop]=400 [sale]=$((3600 / (3 + HOME_BUSY_LOOP_COUNT))) [queue]=1500)
+  run_load "$1" "$(jq -nr --argjson rate "${first_rates[$1]}" '[range(9) | $rate * pow(4 / 3; [., 7] | min) | round] | join(",")')"
   jq --arg load "$1" "$definitions"'[range(8) as $second | sum_completions($second; $second + 2) / 2 | round] | debug | max' "$directory/report.json"
 }
 
@@ -99,21 +101,20 @@ run_case() {
     median_ms: (first(.operations[] | select(is_load)).timeline | map(.p50_ms // -1 | round)), failure_ms: [.failures[]? | .p50_ms, .p99_ms | round]}' "$directory/report.json" >&2
   if [[ $3 == *-kill ]]; then
     "$server" sim fault --dir "$directory" restart "$(cat "$directory/killed-node")" >&2
-    pin_nodes
+    pin_nodes "$1"
   fi
   return $status
 }
 
 start_cluster "$1" three-regions
 shift
-home_cores=$(cut -d, -f"-$HOME_CORE_COUNT" <<<"$server_cores") other_cores=$(cut -d, -f"$((HOME_CORE_COUNT + 1))-" <<<"$server_cores")
 run_sql "ALTER ROLE root PASSWORD NULL" # Spares the driver thousands of SCRAM computations.
-pin_nodes
-start_busy_loops
 (($# > 0)) || set -- shop sale queue
 status=0
 for argument; do
   IFS=: read -r load capacity <<<"$argument"
+  pin_nodes "$load"
+  if [[ $load == sale ]]; then start_busy_loops; else rm -f "$directory/busy"; fi
   : "${capacity:=$(measure_capacity "$load")}"
   for case in $CASES; do
     run_case "$load" "$capacity" "$case" || { status=1 && echo "$load $case FAILED"; }
