@@ -201,6 +201,19 @@ and the wait for the busiest peer are gone. A gateway now counts its calls under
 - **One admission covers a node.** A sale's rows and the global group can have one leader, and a refusal of the commit would waste its reservation.
 - **Rows with many waiters have their own class**, or a sale would take the admissions of its group's other rows.
 
+0.4.0 refused only a transaction's first query. That query cannot know which leaders follow: a checkout begins with the same local read whether it buys locally or in the sale. Refusing all blocks
+would spread one row's overload to every region. A `COMMIT` is the first request to the global leader, and also to a regional one if the block's holds were deferred. If it only waited, nothing would bound those waiters.
+So a transaction is refused before its first request to the overloaded node, and only within its first 32 requests.
+
+Three first attempts failed on real processes:
+
+| Attempt | What happened | Now |
+| --- | --- | --- |
+| Only the fastest sample counts | Dequeues waited a second for their group's mutex, while probes took 3 ms | The mean of the calls that do not log counts too |
+| A window shrinks once logging takes 250 ms | On a disk that others had slowed to 600 ms, it fell to its minimum and gained nothing | It stops growing there, and shrinks from 750 ms |
+| A nearby window may double in each tick | It went from 18 to 325 calls within 450 ms, and the queue was back | A round is at least the 100 ms that detection takes |
+
 Not built: refusing at the leader, which costs it CPU time, needs a new status, and comes a round trip late; and stopping all admissions while calls are overdue, which oscillates over the WAN.
 
-Two rules of the queue changed with it. The cap of one refusal per admission made refusals arbitrarily late, so it now only postpones them to 250 ms. A backlog that grows for 300 ms counts as sustained at once.
+Two rules of the queue changed with it. The cap of one refusal per admission made refusals arbitrarily late, so it now only postpones them to 200 ms. A backlog that grows for 300 ms counts as sustained at once.
+A saturated gateway's quota now also shrinks below its base, until a pass takes 40 ms. An overload begins during the second slow probe, because behind a growing queue each probe takes several times as long as the last.
