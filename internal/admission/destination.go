@@ -10,16 +10,24 @@ import (
 	"regionsql/internal/clusterid"
 )
 
-// DestinationID names a group's leader, whichever node that is, or else the other replicas of a node. One field is set.
+// DestinationID names a group's leader, whichever node that is, or else the other replicas of a node.
 type DestinationID struct {
 	Group clusterid.GroupID
 	Node  clusterid.NodeID
+	// SkipsLocks selects the transactions that scan Group with SKIP LOCKED.
+	SkipsLocks bool
 }
+
+// Each scan with SKIP LOCKED passes the rows of all running ones. Those that start before a queue is detected would take
+// seconds to drain, so their window never exceeds maxSkippingCallCount.
+const maxSkippingCallCount = 48
 
 // Destination bounds the calls that a gateway has under way at one DestinationID, by delaying the transactions that
 // have not been admitted for it. It is safe for concurrent use.
 type Destination struct {
-	// isLimited is set under mutex while window has a limit. There are no waiters otherwise.
+	// maxLimit, unless 0, applies whatever the window.
+	maxLimit int
+	// isLimited is set under mutex while window has a limit.
 	isLimited, hasStandingQueue atomic.Bool
 	// node is the clusterid.NodeID that has received the latest call.
 	node atomic.Uint32
@@ -41,6 +49,14 @@ func (d *Destination) BeginCall(node clusterid.NodeID) {
 	d.callCount++
 }
 
+// getLimitLocked returns 0 if there is no limit. There are no waiters then.
+func (d *Destination) getLimitLocked() int {
+	if d.window.limit == 0 || d.maxLimit == 0 {
+		return d.window.limit + d.maxLimit
+	}
+	return min(d.window.limit, d.maxLimit)
+}
+
 func (d *Destination) getNode() clusterid.NodeID { return clusterid.NodeID(d.node.Load()) }
 
 // EndCall passes the call's part of the window on.
@@ -51,7 +67,7 @@ func (d *Destination) EndCall(result CallResult) {
 	d.window.recordCall(result)
 	if d.queue.count > 0 {
 		// An admitted transaction may send its call later, so the free part of the window is not a reservation.
-		d.admitWaitersLocked(min(d.window.limit-d.callCount, maxAdmissionsPerCall))
+		d.admitWaitersLocked(min(d.getLimitLocked()-d.callCount, maxAdmissionsPerCall))
 	}
 }
 
@@ -72,17 +88,17 @@ func (d *Destination) recordProbe(queueDelay time.Duration) {
 func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.window.endTick(load.queueDelay, d.callCount, d.queue.count > 0)
+	d.window.endTick(load.queueDelay, d.callCount, d.queue.count > 0 && d.window.limit == d.getLimitLocked())
 	d.isLimited.Store(d.window.limit > 0)
 	d.hasStandingQueue.Store(d.window.limit > 0 && d.window.hasStandingQueue())
-	if d.window.limit == 0 {
+	if d.window.limit == 0 && d.queue.count == 0 {
 		d.backlog = backlogTracker{}
 		if d.callCount < minCallLimit {
 			return 0
 		}
 		return d.getNode()
 	}
-	d.admitWaitersLocked(d.window.limit - d.callCount)
+	d.admitWaitersLocked(d.getLimitLocked() - d.callCount)
 	d.backlog.recordPass(&d.queue, d.window.hasStandingQueue())
 	d.queue.refuseWaiters(d.admissionCount*refusalsPerAdmission, d.backlog.isSustained || load.isSustained, errDestinationOverloaded)
 	d.admissionCount = 0
@@ -92,7 +108,7 @@ func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 // wait is like Controller.Wait, for a request for key, which may be nil.
 func (d *Destination) wait(ctx context.Context, ticket *Ticket, key []byte) error {
 	d.mutex.Lock()
-	if d.window.limit == 0 || d.queue.count == 0 && d.callCount < d.window.limit {
+	if limit := d.getLimitLocked(); limit == 0 || d.queue.count == 0 && d.callCount < limit {
 		d.mutex.Unlock()
 		return nil
 	}

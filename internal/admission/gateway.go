@@ -97,7 +97,9 @@ func (g *Gateway) GetDestination(id DestinationID) *Destination {
 	defer g.mutex.Unlock()
 	if g.findDestination(id) == nil {
 		extended := maps.Clone(*g.destinations.Load())
-		extended[id] = new(Destination)
+		if extended[id] = new(Destination); id.SkipsLocks {
+			extended[id].maxLimit = maxSkippingCallCount
+		}
 		g.destinations.Store(&extended)
 	}
 	return g.findDestination(id)
@@ -134,6 +136,8 @@ type Ticket struct {
 	requestCount int
 	// admitters lists the limited destinations that have admitted the transaction. Once it is full, no other one is asked.
 	admitters [4]*Destination
+	// skipping is set by WaitToSkipLocks.
+	skipping DestinationID
 }
 
 // IsExempt reports whether the transaction neither waits for destinations nor counts in them.
@@ -143,6 +147,9 @@ func (t *Ticket) IsExempt() bool { return t.gateway == nil }
 // that has admitted the transaction for node, if any.
 func (t *Ticket) BeginCall(id DestinationID, node clusterid.NodeID) *Destination {
 	d := t.findAdmitter(node)
+	if d == nil && t.skipping.Group == id.Group && id.Group != 0 {
+		id = t.skipping
+	}
 	if d == nil {
 		d = t.gateway.GetDestination(id)
 	}
@@ -165,6 +172,19 @@ func (t *Ticket) BeginRequest() (mayWait bool) {
 	return t.gateway != nil && t.requestCount <= maxRefusableRequestCount && t.gateway.hasLimitedDestination.Load()
 }
 
+// WaitToSkipLocks follows the BeginRequest of a scan of group with SKIP LOCKED, and replaces its WaitForDestination.
+func (t *Ticket) WaitToSkipLocks(ctx context.Context, group clusterid.GroupID) error {
+	if t.IsExempt() || t.requestCount > maxRefusableRequestCount || t.skipping.SkipsLocks {
+		return nil
+	}
+	id := DestinationID{Group: group, SkipsLocks: true}
+	err := t.gateway.GetDestination(id).wait(ctx, t, nil)
+	if err == nil {
+		t.skipping = id
+	}
+	return err
+}
+
 // PrefersDestination reports whether a read should go to alternative instead of id, because only id has a standing queue.
 func (t *Ticket) PrefersDestination(alternative, id DestinationID) bool {
 	return t.gateway.hasStandingQueue(id) && !t.gateway.hasStandingQueue(alternative)
@@ -180,7 +200,7 @@ func (g *Gateway) hasStandingQueue(id DestinationID) bool {
 // work that the node has done for the first.
 func (t *Ticket) WaitForDestination(ctx context.Context, id DestinationID, key []byte) error {
 	d, index := t.gateway.findDestination(id), slices.Index(t.admitters[:], nil)
-	if d == nil || !d.isLimited.Load() || index < 0 || t.findAdmitter(d.getNode()) != nil {
+	if d == nil || t.skipping.SkipsLocks && t.skipping.Group == id.Group || !d.isLimited.Load() || index < 0 || t.findAdmitter(d.getNode()) != nil {
 		return nil
 	}
 	err := d.wait(ctx, t, key)

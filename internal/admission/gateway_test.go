@@ -3,6 +3,7 @@ package admission_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"regionsql/internal/admission"
 	"regionsql/internal/admission/admissiontest"
@@ -49,6 +50,35 @@ func TestLongTransactionIsNotRefused(t *testing.T) {
 		}
 		if refusableCount != 32 {
 			t.Errorf("%d of 100 requests may be refused, expected 32", refusableCount)
+		}
+	})
+}
+
+func TestScansThatSkipLocksAreBoundedWithoutAQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, leader := admissiontest.StartGateway(t, 0), admission.DestinationID{Group: 2}
+		var running []*admission.Destination
+		tryStart := func() error {
+			ticket, _ := gateway.Admit(t.Context(), admission.Write)
+			err := ticket.WaitToSkipLocks(t.Context(), leader.Group)
+			if err == nil {
+				running = append(running, ticket.BeginCall(leader, 1))
+			}
+			return err
+		}
+		for len(running) < 1000 && tryStart() == nil {
+		}
+		if len(running) != 48 {
+			t.Fatalf("%d scans are running, expected 48", len(running))
+		}
+		if other, _ := gateway.Admit(t.Context(), admission.Write); other.WaitForDestination(t.Context(), leader, nil) != nil {
+			t.Error("another transaction of the group was refused")
+		}
+		time.AfterFunc(100*time.Millisecond, func() {
+			gateway.GetDestination(admission.DestinationID{Group: 2, SkipsLocks: true}).EndCall(admission.CallResult{})
+		})
+		if err := tryStart(); err != nil {
+			t.Errorf("after the end of a call: %v", err)
 		}
 	})
 }

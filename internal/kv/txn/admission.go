@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/admission"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/kv"
 	"regionsql/internal/kvkey"
 )
 
@@ -13,12 +14,14 @@ import (
 
 // admitReads precedes the calls of a read batch, whose replicas have been picked.
 func (t *transaction) admitReads(ctx context.Context, calls []*readCall) error {
-	ticket := &t.admission
-	if !t.mayWaitForAdmission() {
-		return nil
-	}
+	ticket, mayWait := &t.admission, t.mayWaitForAdmission()
 	for _, c := range calls {
-		if c.Home == clusterid.GlobalHome {
+		if c.read.LockRows == kv.LockSkipLocked && c.Home == t.gateway.host.Region && !t.isBulk() {
+			if err := ticket.WaitToSkipLocks(ctx, c.Group); err != nil {
+				return err
+			}
+		}
+		if !mayWait || c.Home == clusterid.GlobalHome {
 			continue
 		}
 		leader := admission.DestinationID{Group: c.Group}
