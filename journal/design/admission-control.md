@@ -217,3 +217,26 @@ Not built: refusing at the leader, which costs it CPU time, needs a new status, 
 
 Two rules of the queue changed with it. The cap of one refusal per admission made refusals arbitrarily late, so it now only postpones them to 200 ms. A backlog that grows for 300 ms counts as sustained at once.
 A saturated gateway's quota now also shrinks below its base, until a pass takes 40 ms. An overload begins during the second slow probe, because behind a growing queue each probe takes several times as long as the last.
+
+### Results
+
+`test/benchmark/overload.sh`, with 20,000 products. Every figure is one run, and the two machines disagree, so only large differences mean anything. `check shop` passed wherever it ran.
+"8 cores" has data in memory, and a driver and other regions that are short of CPU. On 32 cores, the host withheld 85 s of CPU time in the shop's run, 6 s in the sale's and none in the queue's.
+
+| Load, multiple | Machine | Capacity a second | Goodput, % (80) | Refusals, p99 ms (500) | Other regions' slow operations, % (1) | Normal after, s (5) |
+| --- | --- | --- | --- | --- | --- | --- |
+| Shop, 2 and 4 | 8 cores | 1,986 | 80, **74** | 287, 422 | **5, 19** | 1, 1 |
+| Shop, 2 and 4 | 32 cores | 763, underestimated | 126, 182 | **741**, 339 | **1.1, 1.5** | 1, **6** |
+| Sale, 2 | 32 cores | 7,533 | **56** | **1,517** | **53** | 1 |
+| Queue, 2, 4 and 4 with a kill | 8 cores | 6,000 | **41, 56, 41** | **560, 1,841, 589** | 0.3, 0.4, **1.5** | 1, 1, 1 |
+| Queue, 4 | 32 cores | 6,000 | **6** | **654** | 0.2 | 2 |
+
+So every load recovers, but **the goals are missed for the sale and the queue**.
+
+- In the sale the global leader shares the saturated core, which probably explains the other regions. A run at four times did not end within its time limit; its pools may have exceeded the limit of open files, and are smaller now.
+- A queue admitted 1,300 calls per gateway before its window had a limit, and their quadratic work took 6 s: 5 to 10% goodput, refusals after up to 7 s, and some `58R01`. The fixed bound of 48 ended the last two.
+  Why the goodput stays low is not known. A profile before that bound had 19% in spinning for the group's mutex, and 16% in advancing snapshots.
+- A sale that the cluster can just carry is refused a little: 0 of 10,000 a second, 0.3% of 12,000 and 7% of 14,000, which needs all 24 server cores (`flash-sale.sh`). 0.4.0 had refused none at 14,000, in an earlier run.
+- `scenarios.sh BINARY three-nodes 1900 overload:10` on 4 server cores gave 74% and 393 ms before, and 80% and 509 ms with the first of these changes.
+
+A start at the full rate was not changed. Its nodes are saturated for seconds, so it cannot be told from an overload that must be refused within 500 ms.

@@ -169,7 +169,7 @@ func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err 
 	}
 	size := driver.computePoolSize(rate * objective.P99.Seconds())
 	if s.config.Overload != nil {
-		size = getOverloadPoolSize(rate, objective.P99)
+		size = min(getOverloadPoolSize(rate, objective.P99), maxOverloadConnectionCount/max(len(s.regions)-1, 1))
 	}
 	if buyer.pool, err = driver.openPool(ctx, size, statements...); err == nil && s.HasFullCheckouts {
 		// The mix's pools are sized for its own rate, and its operations must not wait for the sale's.
