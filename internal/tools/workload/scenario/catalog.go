@@ -56,7 +56,7 @@ var Scenarios = []Scenario{
 	{Name: "cut-link-one-way", Description: "The same, only for what the primary region sends",
 		inject: cutLink(true), evaluate: (*run).evaluateRecovery},
 	{Name: "kill-three-nodes", Description: "Kill the global leader and a global voter in each of two other regions",
-		inject: (*run).killThreeVoters, evaluate: (*run).evaluateRecovery},
+		prepare: (*run).selectThreeVoters, inject: (*run).killVoters, evaluate: (*run).evaluateRecovery},
 	{Name: "slow-leader-delay", Description: "Delay what a leader of one region's stock sends by 60 ms",
 		prepare: (*run).selectSlowLeader, evaluate: (*run).evaluateSlowLeader,
 		inject: degradeNode("delays what it sends by 60 ms", localcluster.Degradation{Delay: 60 * time.Millisecond})},
@@ -137,6 +137,7 @@ func (r *run) evaluateRegionalFailover() []report.Criterion {
 	return []report.Criterion{
 		report.RequireMaxLatency("local operations in "+r.region, r.selectRows(true, localOperations...), time.Second),
 		report.RequireObjective("local operations elsewhere", r.selectRows(false, localOperations...)),
+		r.requireLoadAfterFault(),
 	}
 }
 
@@ -148,7 +149,7 @@ func (r *run) requireNoStall() (criteria []report.Criterion) {
 }
 
 func (r *run) evaluateGlobalFailover() []report.Criterion {
-	return append(r.requireNoStall(), report.RequireMaxLatency("all operations", r.result.Rows, 3*time.Second))
+	return append(r.requireNoStall(), report.RequireMaxLatency("all operations", r.result.Rows, 3*time.Second), r.requireLoadAfterFault())
 }
 
 func (r *run) evaluateIsolation() []report.Criterion {
@@ -162,6 +163,7 @@ func (r *run) evaluateIsolation() []report.Criterion {
 	criteria := []report.Criterion{
 		{Description: r.region + " rejects writes after 3 s", IsMet: commitCount == 0, Measured: fmt.Sprintf("%d committed", commitCount)},
 		report.RequireMaxLatency("local operations elsewhere", r.selectRows(false, localOperations...), limit),
+		r.requireLoadAfterFault(),
 	}
 	if r.region == r.target.PrimaryRegion {
 		criteria = append(criteria, r.requireNoStall()...)

@@ -29,6 +29,27 @@ func TestIsolationCriteria(t *testing.T) {
 	}
 }
 
+func TestFaultAtTheEndOfTheMixMissesItsObjective(t *testing.T) {
+	evaluators := []func(*run) []report.Criterion{
+		(*run).evaluateRecovery, (*run).evaluateIsolation, (*run).evaluateGlobalFailover, (*run).evaluateRegionalFailover,
+	}
+	for index, evaluate := range evaluators {
+		countMisses := func(faultOffsetSeconds float64) (count int) {
+			r := &run{region: "west", target: new(client.Target), config: shop.Config{Duration: 8 * time.Second}}
+			r.result = &report.Report{Events: []report.Event{{OffsetSeconds: faultOffsetSeconds}}}
+			for _, criterion := range evaluate(r) {
+				if !criterion.IsMet {
+					count++
+				}
+			}
+			return count
+		}
+		if early, late := countMisses(2), countMisses(7); late != early+1 {
+			t.Errorf("evaluator %d: %d misses with a fault at 2 of 8 s and %d with one at 7 s, expected one more", index, early, late)
+		}
+	}
+}
+
 func TestSlowLeaderCriterionIgnoresOnlyTheHandover(t *testing.T) {
 	// The leader slows down at 2 s.
 	for slowOffset, isMet := range map[time.Duration]bool{6 * time.Second: true, 7 * time.Second: false} {

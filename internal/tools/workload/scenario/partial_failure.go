@@ -30,12 +30,12 @@ func cutLink(isOneWay bool) func(*run, context.Context) (string, error) {
 	}
 }
 
-func (r *run) killThreeVoters(ctx context.Context) (string, error) {
+func (r *run) selectThreeVoters(ctx context.Context) error {
 	if len(r.target.Regions) < 3 {
-		return "", errTooFewRegions
+		return errTooFewRegions
 	}
 	if err := r.selectGlobalLeader(ctx); err != nil {
-		return "", err
+		return err
 	}
 	ids, candidates := []int{r.node.ID}, slices.Clone(r.target.Nodes)
 	for len(ids) < 3 {
@@ -43,10 +43,16 @@ func (r *run) killThreeVoters(ctx context.Context) (string, error) {
 		err := r.selectNode(ctx, candidates,
 			`SELECT unnest(voters) FROM regionsql.ranges WHERE table_name = 'products'`)
 		if err != nil {
-			return "", err
+			return err
 		}
 		ids = append(ids, r.node.ID)
 	}
+	r.voterIDs = ids
+	return nil
+}
+
+func (r *run) killVoters(ctx context.Context) (string, error) {
+	ids := r.voterIDs
 	r.undoFault = func() (err error) {
 		for _, id := range ids {
 			err = errors.Join(err, r.cluster.Restart(id), r.cluster.WaitForSQL(ctx, id))
@@ -83,7 +89,17 @@ func (r *run) blackholeConnection(context.Context) (string, error) {
 
 // evaluateRecovery counts retries, so an operation that the fault interrupted must commit within the limit too.
 func (r *run) evaluateRecovery() []report.Criterion {
-	return []report.Criterion{report.RequireMaxLatency("all operations", r.result.Rows, maxRecoveryTime)}
+	return []report.Criterion{report.RequireMaxLatency("all operations", r.result.Rows, maxRecoveryTime), r.requireLoadAfterFault()}
+}
+
+// requireLoadAfterFault is missed if the mix ended too soon after the fault to show its effect.
+func (r *run) requireLoadAfterFault() report.Criterion {
+	seconds := r.config.Duration.Seconds() - r.result.Events[0].OffsetSeconds
+	return report.Criterion{
+		Description: fmt.Sprintf("the mix continues for %v after the fault", maxRecoveryTime),
+		IsMet:       seconds >= maxRecoveryTime.Seconds(),
+		Measured:    fmt.Sprintf("%.1f s", seconds),
+	}
 }
 
 // evaluateSlowLeader applies the p99 objective to the operations from maxHandoverTime after the fault.

@@ -40,6 +40,7 @@ type run struct {
 
 	region    string      // where the fault happens
 	node      client.Node // what it happens to, in a node's fault
+	voterIDs  []int       // the nodes that killVoters kills
 	undoFault func() error
 	result    *report.Report
 	// repricingHalfway is closed by shop.Repricing.OnHalfway.
