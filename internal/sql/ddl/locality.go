@@ -48,6 +48,12 @@ func readParameters(options []*pg_query.Node) (parameters []schema.Parameter) {
 	for _, node := range options {
 		option := node.GetDefElem()
 		name := strings.TrimPrefix(option.Defnamespace+"."+option.Defname, ".")
+		if name == "oids" {
+			if parseBoolean(name, formatArgument(option.Arg)) {
+				fail(pgerrcode.FeatureNotSupported, "tables declared WITH OIDS are not supported")
+			}
+			continue
+		}
 		if localityParameters[name] == nil && !isPostgresParameter(name) {
 			fail(pgerrcode.InvalidParameterValue,
 				`unrecognized parameter "%s"; valid parameters are: %s, and those of PostgreSQL`,

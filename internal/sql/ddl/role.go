@@ -22,9 +22,17 @@ func (s *statement) getUser() *schema.Role {
 	return user
 }
 
+// predefinedRoles are those of PostgreSQL 15, none of which exists here.
+var predefinedRoles = []string{
+	"pg_checkpoint", "pg_database_owner", "pg_execute_server_program", "pg_monitor", "pg_read_all_data", "pg_read_all_settings",
+	"pg_read_all_stats", "pg_read_server_files", "pg_signal_backend", "pg_stat_scan_tables", "pg_write_all_data", "pg_write_server_files",
+}
+
 func (s *statement) resolveRoleName(name string) *schema.Role {
 	role := s.editor.FindRole(name)
-	if role == nil {
+	if role == nil && slices.Contains(predefinedRoles, name) {
+		pgerror.Raise(pgerror.Unsupported("the predefined role %s", name))
+	} else if role == nil {
 		fail(pgerrcode.UndefinedObject, `role "%s" does not exist`, name)
 	}
 	return role

@@ -257,6 +257,7 @@ func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 		found := s.findColumn([]*rangeItem{item}, name, location)
 		if found == nil {
 			s.rejectSystemColumn(name, location)
+			s.rejectActivityColumn([]*rangeItem{item}, name, location)
 			s.raiseAt(location, pgerrcode.UndefinedColumn, "column %s.%s does not exist", item.alias, name)
 		}
 		s.reportBinding(reference, *found)
@@ -272,6 +273,7 @@ func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 	item := s.findItem("", name)
 	if item == nil {
 		s.rejectSystemColumn(name, location)
+		s.rejectActivityColumn(s.items, name, location)
 		s.raiseAt(location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, name)
 	}
 	s.reportRelationUse(location, item)
@@ -315,5 +317,16 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 func (s *Scope) rejectSystemColumn(name string, location int32) {
 	if slices.Contains([]string{"ctid", "xmin", "xmax", "cmin", "cmax"}, name) {
 		s.checkAt(location, pgerror.Unsupported("the system column %s", name))
+	}
+}
+
+// rejectActivityColumn refuses a column that only PostgreSQL's pg_stat_activity has, if one of items has the fields of that view.
+func (s *Scope) rejectActivityColumn(items []*rangeItem, name string, location int32) {
+	absentNames := []string{"leader_pid", "client_hostname", "wait_event_type", "wait_event", "backend_xid", "backend_xmin", "query_id"}
+	isActivityView := func(item *rangeItem) bool {
+		return slices.Contains(item.fieldNames, "backend_start") && slices.Contains(item.fieldNames, "state_change")
+	}
+	if slices.Contains(absentNames, name) && slices.ContainsFunc(items, isActivityView) {
+		s.checkAt(location, pgerror.Unsupported("the column %s of pg_stat_activity", name))
 	}
 }
