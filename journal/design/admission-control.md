@@ -237,6 +237,9 @@ So every load recovers, but **the goals are missed for the sale and the queue**.
 - A queue admitted 1,300 calls per gateway before its window had a limit, and their quadratic work took 6 s: 5 to 10% goodput, refusals after up to 7 s, and some `58R01`. The fixed bound of 48 ended the last two.
   Why the goodput stays low is not known. A profile before that bound had 19% in spinning for the group's mutex, and 16% in advancing snapshots.
 - A sale that the cluster can just carry is refused a little: 0 of 10,000 a second, 0.3% of 12,000 and 7% of 14,000, which needs all 24 server cores (`flash-sale.sh`). 0.4.0 had refused none at 14,000, in an earlier run.
+- 12,000 buyers of one row that retry at once kept **71%** of the rate of 1,200, and **42%** with some `58R01` on a disk that others used. The first version kept 84%, with 370,000 refusals instead of 600,000.
+  The refusals may take the CPU time of the buyers' regions; a longer timeout for them was not tried.
+- With 3,000 clients on two cores, the slowest refusal took 0.56 s in two runs, so `late-overload-refusals` still fails.
 - `scenarios.sh BINARY three-nodes 1900 overload:10` on 4 server cores gave 74% and 393 ms before, and 80% and 509 ms with the first of these changes.
 
 A start at the full rate was not changed. Its nodes are saturated for seconds, so it cannot be told from an overload that must be refused within 500 ms.
