@@ -92,14 +92,22 @@ func (s *Service) enforceQuotas(ctx context.Context) error {
 	return nil
 }
 
-// invalidateRecoveredFeeds invalidates those of feeds whose next stream would find a gap. Only the global voters do so,
+// invalidateRecoveredFeeds invalidates those of feeds whose next stream would find a gap, or no region. Only the global voters do so,
 // because the commits of all nodes would conflict.
 func (s *Service) invalidateRecoveredFeeds(ctx context.Context, feeds []*Feed) error {
 	view := s.Host.GetTopology()
 	if !slices.Contains(view.Groups[clusterid.GlobalGroup].Voters, s.Host.Node) {
 		return nil
 	}
+	isDropped := func(home clusterid.RegionID) bool { return home != clusterid.GlobalHome && view.IsRegionDropped(home) }
 	for _, observed := range feeds {
+		// A region leaves the topology once the feeds have confirmed its changes. Its name can return with another identifier.
+		if observed.InvalidReason == "" && slices.ContainsFunc(observed.Homes, isDropped) {
+			if err := s.Invalidate(ctx, observed, "its region was dropped"); err != nil {
+				return err
+			}
+			continue
+		}
 		homes := changelog.NewHomeSet(observed.Homes)
 		for _, group := range view.Groups {
 			if observed.InvalidReason != "" || !homes.Contains(group.Partition.Home) {

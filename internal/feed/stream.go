@@ -162,6 +162,17 @@ func checkNotRecovered(view *topology.Topology, group *topology.Group, resolved 
 		group.ID, view.GetRegionName(group.Partition.Home))}
 }
 
+// IsRecoveringGroup reports whether a stream of all homes that starts now would return a *GapError.
+func (s *Service) IsRecoveringGroup() bool {
+	view, now := s.Host.GetTopology(), s.Host.Clock.Now()
+	for _, group := range view.Groups {
+		if checkNotRecovered(view, group, now) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Stream) getOrStartCursor(group clusterid.GroupID) *cursor {
 	if s.cursors[group] == nil {
 		ctx, cancel := context.WithCancel(context.Background())

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
 )
 
@@ -68,6 +69,15 @@ func (d Definition) putRecord(txn kv.Txn, gateway, holder clusterid.NodeID) erro
 // Enqueue creates a job for which nobody waits, once txn commits. The coordinator finds it within scanInterval.
 func Enqueue(txn kv.Txn, definition Definition) error { return definition.putRecord(txn, 0, 0) }
 
+// CreatePaused is Enqueue for a job that waits for Resume.
+func CreatePaused(txn kv.Txn, definition Definition) error {
+	record, err := definition.newRecord(0, 0)
+	if err != nil {
+		return err
+	}
+	return setState(txn, record, jobspb.State_PAUSED)
+}
+
 // Create creates a job once txn commits. The coordinator has its lease from the start, which saves a commit.
 // Await or WakeCoordinator should follow.
 func (r *Registry) Create(txn kv.Txn, definition Definition) error {
@@ -117,6 +127,12 @@ func ListActiveRecords(ctx context.Context, txn kv.Txn) ([]*jobspb.Record, error
 	records, _, err := scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(activeIndex))
 	return records, err
 }
+
+// GetActiveSpan returns the span of the rows that ListActiveRecords reads.
+func GetActiveSpan() kvkey.Span { return kvkey.PrefixSpan(getIndexPrefix(activeIndex)) }
+
+// DecodeRecord decodes a row of GetActiveSpan. It returns nil for an absent one.
+func DecodeRecord(row kvrow.Row) (*jobspb.Record, error) { return decodeRow[jobspb.Record](row) }
 
 // IsKindActive reports whether txn sees an active job of kind.
 func IsKindActive(ctx context.Context, txn kv.Txn, kind string) (bool, error) {

@@ -102,6 +102,13 @@ func (s *Service) getGlobalFenceTime() int64 {
 }
 
 func (a *archiver) createFeed(ctx context.Context) error {
+	// A feed that starts during the recovery of a region has a gap at once.
+	if a.Feeds.IsRecoveringGroup() {
+		a.job.RecordWarning(ctx, pgerror.New(gapCode, "the archive waits for the end of a recovery"))
+		for a.Feeds.IsRecoveringGroup() {
+			pgerror.Raise(ctxtime.Sleep(ctx, roundInterval))
+		}
+	}
 	pgerror.Raise(a.dropFeeds(ctx, a.payload.FeedName))
 	a.payload.GlobalFenceTime = a.getGlobalFenceTime()
 	// An earlier attempt may have created the feed. Its commit is settled, so it precedes the start that Create returns.
@@ -277,6 +284,7 @@ func (a *archiver) maybeAdvanceBase(ctx context.Context) {
 		next.Snapshot = manifest.SnapshotTime.UnixNano()
 		a.chain.Bases = append(a.chain.Bases, next)
 	} else if time.Since(a.baseStartedAt) >= baseRetryInterval {
+		a.reportBaseFailure(ctx)
 		a.baseStartedAt = time.Now()
 		pgerror.Raise(a.Jobs.EnsureJobs(ctx, func(txn kv.Txn) ([]jobs.Definition, error) {
 			return []jobs.Definition{{
@@ -287,6 +295,15 @@ func (a *archiver) maybeAdvanceBase(ctx context.Context) {
 	}
 }
 
+// reportBaseFailure copies the error of the last base backup, whose record the next attempt hides, to that of the archive.
+func (a *archiver) reportBaseFailure(ctx context.Context) {
+	for _, status := range pgerror.Must(a.Jobs.ListStatuses(ctx, kv.StatementOptions{})) {
+		if status.ID == baseJobID && status.ErrorCode != "" && status.State != "succeeded" && !a.baseStartedAt.IsZero() {
+			a.job.RecordWarning(ctx, pgerror.New(status.ErrorCode, "the base backup has failed: %s", status.ErrorText))
+		}
+	}
+}
+
 // extendToBase makes the plan include all storage that a later schema may use without writing it again.
 func (m *locationManifest) extendToBase(ctx context.Context, txn kv.Txn, catalog *schema.Catalog) error {
 	// No descriptor refers to the rows that a restore has loaded so far.
@@ -294,8 +311,10 @@ func (m *locationManifest) extendToBase(ctx context.Context, txn kv.Txn, catalog
 		return pgerror.New(pgerrcode.SerializationFailure, "the base backup waits for the end of a restore")
 	}
 	m.Catalog = catalog
-	return table.VisitPairs(ctx, txn, table.NewScans(schema.ListCatalogSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
-		m.SchemaRows = append(m.SchemaRows, pair)
+	return table.VisitPairs(ctx, txn, table.NewScans(listStateSpans(), 0), kv.ReadOptions{Columns: kvrow.AllColumns}, func(pair kv.Pair) error {
+		if filterJobRow(pair.Key, pair.Row) != nil {
+			m.SchemaRows = append(m.SchemaRows, pair)
+		}
 		return nil
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -21,7 +22,10 @@ import (
 
 // findArchivePoint returns what restores the archive to asOf, or to its last restorable time if that is hlc.MaxTimestamp.
 // It removes the locations of regions from description, which is that of l, that the archive had only at other times.
-func (l *location) findArchivePoint(ctx context.Context, description *jobspb.Location, asOf hlc.Timestamp) (*jobspb.ArchivePoint, error) {
+// version is that of the cluster that stores the result.
+func (l *location) findArchivePoint(
+	ctx context.Context, description *jobspb.Location, asOf hlc.Timestamp, version clusterversion.Version,
+) (*jobspb.ArchivePoint, error) {
 	index, err := l.readArchiveIndex(ctx)
 	if err != nil {
 		return nil, err
@@ -42,13 +46,15 @@ func (l *location) findArchivePoint(ctx context.Context, description *jobspb.Loc
 			if l, err = openLocation(description); err != nil {
 				return nil, err
 			}
-			return l.buildArchivePoint(ctx, chain, base, through)
+			return l.buildArchivePoint(ctx, chain, base, through, version)
 		}
 	}
 	return nil, pgerror.New(gapCode, "%s cannot restore that time.\n%s", l.formatURL(), strings.Join(describePeriods(index.ArchiveIndex), "\n"))
 }
 
-func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, base *jobspb.Base, through int64) (*jobspb.ArchivePoint, error) {
+func (l *location) buildArchivePoint(
+	ctx context.Context, chain *jobspb.Chain, base *jobspb.Base, through int64, version clusterversion.Version,
+) (*jobspb.ArchivePoint, error) {
 	point := &jobspb.ArchivePoint{BaseDirectory: getBaseDirectory(chain.Start, base.Number)}
 	files, err := l.enterDirectory(point.BaseDirectory).readManifest(ctx, manifestName)
 	if err != nil {
@@ -83,6 +89,11 @@ func (l *location) buildArchivePoint(ctx context.Context, chain *jobspb.Chain, b
 	if err := manifest.readSequences(ctx, rows); err != nil {
 		return nil, err
 	}
+	if version >= clusterversion.Version6 {
+		if err := manifest.readPausedExpiries(ctx, rows); err != nil {
+			return nil, err
+		}
+	}
 	point.Manifest, err = json.Marshal(manifest)
 	return point, err
 }
@@ -104,14 +115,14 @@ func decodeManifest(point *jobspb.ArchivePoint) (manifest *Manifest, err error) 
 	return manifest, codec.DecodeJSON(encoded, manifest)
 }
 
-// schemaRows has the rows of schema.ListCatalogSpans. It implements the methods of kv.Txn that read those.
+// schemaRows has the rows of listStateSpans. It implements the methods of kv.Txn that read those.
 type schemaRows struct {
 	kv.Txn
 	rows map[string]kvrow.Row
 }
 
 func (s schemaRows) applyChange(key []byte, row kvrow.Row) error {
-	if bytes.Equal(key[2:kvkey.KeyspacePrefixLength], kvkey.SchemaVersionKey[2:kvkey.KeyspacePrefixLength]) {
+	if bytes.Equal(key[2:kvkey.KeyspacePrefixLength], kvkey.SchemaVersionKey[2:kvkey.KeyspacePrefixLength]) || activeJobSpan.Contains(key) {
 		s.rows[string(key)] = bytes.Clone(row)
 	}
 	return nil

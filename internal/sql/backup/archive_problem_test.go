@@ -34,3 +34,21 @@ func TestFailingArchiveIsAProblemUntilItHasCaughtUp(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, 2*time.Minute, isHealthy)
 	})
 }
+
+func TestArchiveReportsThatOnlyItsBaseBackupFails(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		connection, directory := servertest.Start(t, singleNode).Connect(1), t.TempDir()
+		servertest.Execute(t, connection, "CREATE TABLE notes AS SELECT 1 AS id")
+		location := &jobspb.Location{Url: "file://" + directory}
+		startArchive(t, connection, location, time.Hour, time.Minute)
+		waitForPeriods(t, location, 1)
+		chains, err := filepath.Glob(filepath.Join(directory, "bases", "*"))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(chains[0], "1"), nil, 0o600))
+		time.Sleep(2 * time.Minute)
+		for range 30 {
+			time.Sleep(time.Second)
+			expectTrue(t, connection, `SELECT bool_or(last_error IS NOT NULL) FROM regionsql.jobs WHERE kind IN ('archive', 'backup')`)
+		}
+	})
+}

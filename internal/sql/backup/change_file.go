@@ -40,10 +40,13 @@ func getPartName(name, attempt string, number uint64) string {
 	return fmt.Sprintf("%s.%s.%d", name, attempt, number)
 }
 
-// isArchived excludes the rows of temporary tables, and of the cluster's own state. Those of jobs have secrets.
-func isArchived(key []byte, catalogSpans []kvkey.Span) bool {
+// listStateSpans returns the part of the cluster's own state that an archive has, after filterJobRow.
+func listStateSpans() []kvkey.Span { return append(schema.ListCatalogSpans(), activeJobSpan) }
+
+// isArchived excludes the rows of temporary tables, and the rest of the cluster's own state.
+func isArchived(key []byte, stateSpans []kvkey.Span) bool {
 	return binary.BigEndian.Uint32(key[kvkey.KeyspacePrefixLength-4:]) >= kvkey.FirstUserKeyspace && !schema.IsTemporaryKey(key) ||
-		slices.ContainsFunc(catalogSpans, func(span kvkey.Span) bool { return span.Contains(key) })
+		slices.ContainsFunc(stateSpans, func(span kvkey.Span) bool { return span.Contains(key) })
 }
 
 func convertGap(err error) error {
@@ -60,7 +63,7 @@ func visitFeed(ctx context.Context, feeds *feed.Service, period *jobspb.StreamPe
 		Shard: feed.Shard{Index: int(period.Stream.Shard), Count: int(period.Stream.ShardCount)},
 	})
 	defer stream.Close()
-	catalogSpans, through := schema.ListCatalogSpans(), hlc.Timestamp(period.Through)
+	stateSpans, through := listStateSpans(), hlc.Timestamp(period.Through)
 	for isComplete := false; !isComplete; {
 		batch, err := stream.Next(ctx)
 		if err != nil {
@@ -68,9 +71,11 @@ func visitFeed(ctx context.Context, feeds *feed.Service, period *jobspb.StreamPe
 		}
 		isComplete = batch.Resolved >= through
 		for _, change := range batch.Changes {
-			if change.Timestamp > through || !isArchived(change.Key, catalogSpans) {
+			if change.Timestamp > through || !isArchived(change.Key, stateSpans) {
 				continue
-			} else if err := visit(change); err != nil {
+			}
+			change.New = filterJobRow(change.Key, change.New)
+			if err := visit(change); err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,11 @@ func (s *Service) PrepareExport(
 		Version: s.Version, Cluster: s.Cluster, Regions: catalog.GetRegions(s.Store.InitialRegions()), ExcludedRegions: excludedRegions,
 		RecordsOrphans: txn.GetClusterVersion() >= clusterversion.Version6,
 	}}
+	if txn.GetClusterVersion() >= clusterversion.Version6 {
+		if err := manifest.readPausedExpiries(ctx, txn); err != nil {
+			return nil, err
+		}
+	}
 	if err := manifest.readSequences(ctx, txn); err != nil || len(manifest.Sequences) == 0 {
 		return manifest, err
 	}

@@ -59,6 +59,8 @@ type Manifest struct {
 	SnapshotTime time.Time
 	Catalog      *schema.Catalog
 	Sequences    map[schema.OID]SequenceState
+	// PausedExpiries lists the tables that have a paused expiry job.
+	PausedExpiries []schema.OID `json:",omitempty" version:"6"`
 }
 
 // Origin says what a backup is taken of.

@@ -45,7 +45,7 @@ func (s *Service) restoreLocation(ctx context.Context, request *jobspb.BackupReq
 		description, err := s.unsealLocation(ctx, request.Location)
 		if err != nil {
 			return err
-		} else if payload.Point, err = l.findArchivePoint(ctx, description, hlc.Timestamp(request.AsOf)); err != nil {
+		} else if payload.Point, err = l.findArchivePoint(ctx, description, hlc.Timestamp(request.AsOf), s.readClusterVersion()); err != nil {
 			return err
 		}
 	}

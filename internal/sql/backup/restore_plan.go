@@ -46,6 +46,12 @@ func (p *restorePlan) editCatalog(ctx context.Context, txn kv.Txn, edit func(*sc
 	if err != nil {
 		return err
 	}
+	// Until the end of a global recovery, the catalog lacks the skip of the lost identifiers.
+	if p.service.Feeds != nil {
+		if err := catalog.CheckRecoveryFinished(p.service.getGlobalFenceTime(), "restores"); err != nil {
+			return err
+		}
+	}
 	editor := catalog.Edit()
 	if !p.isPartial() {
 		for _, descriptor := range catalog.ListDescriptors() {
@@ -136,7 +142,9 @@ func (p *restorePlan) convertRelation(original *schema.Table) *schema.Table {
 		converted.Keyspace, converted.StorageID = p.Keyspaces[index.Keyspace], p.StorageIds[index.StorageID]
 		var homes []clusterid.RegionID
 		for _, home := range original.RepairState.IncompleteHomes[index.StorageID] {
-			homes = append(homes, p.convertPartition(kvkey.Partition{Home: home}).Home)
+			if home == clusterid.GlobalHome || p.manifest.Regions[home-1] != "" { // Release 0.4.0 kept dropped regions here.
+				homes = append(homes, p.convertPartition(kvkey.Partition{Home: home}).Home)
+			}
 		}
 		relation.RepairState.AddIncompleteHomes(converted.StorageID, homes)
 		converted.UpgradedHomes = nil // The regions of this cluster may have other identifiers.
@@ -204,6 +212,9 @@ func (p *restorePlan) publishCatalog(ctx context.Context, txn kv.Txn) error {
 		if !p.isPartial() {
 			relations = p.replaceCatalog(editor)
 		} else if relations, err = p.importSelection(editor); err != nil {
+			return err
+		}
+		if err := p.restorePausedExpiries(txn, editor.Catalog, relations); err != nil {
 			return err
 		}
 		for oid, relation := range relations {

@@ -57,3 +57,22 @@ func TestRestoredIndexThatAwaitedItsRepairIsNotUsedBeforeIt(t *testing.T) {
 		expectTrue(t, operator, "SELECT id = 1 FROM users WHERE email = 'a'")
 	})
 }
+
+func TestRestoreFailsIfTheGlobalGroupIsRecovered(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, location := servertest.Start(t, threeRegions).Connect(1), newLocation(t)
+		servertest.Execute(t, source, "CREATE TABLE notes WITH (read_replicas = 0) AS SELECT 1 AS id")
+		testutil.RequireNoError(t, backUpTo(t, source, location))
+		target := servertest.Start(t, threeRegions)
+		operator := target.Connect(1)
+		delayDataFiles(location, time.Minute)
+		var restore sync.WaitGroup
+		restore.Go(func() { _ = restoreFrom(t, operator, location, nil) }) // The loss of the quorum may end the wait.
+		time.Sleep(10 * time.Second)
+		recoverFromLoss(t, target, "global")
+		restore.Wait()
+		time.Sleep(3 * time.Minute)
+		expectTrue(t, target.Connect(1), "SELECT state = 'failed' AND last_error LIKE '%global group%' FROM regionsql.jobs WHERE kind = 'restore'",
+			"SELECT to_regclass('notes') IS NULL")
+	})
+}

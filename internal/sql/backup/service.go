@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/feed"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
@@ -120,4 +121,10 @@ func (s *Service) checkRegionNames(ctx context.Context, txn kv.Txn, names []stri
 		}
 	}
 	return nil
+}
+
+func (s *Service) readClusterVersion() clusterversion.Version {
+	txn := s.Store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	defer txn.Rollback()
+	return txn.GetClusterVersion()
 }

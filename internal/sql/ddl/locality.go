@@ -32,8 +32,9 @@ var localityParameters = map[string][]schema.LocalityKind{
 	"durability":    {schema.Regional, schema.RegionalByRow},
 	"read_lease":    {schema.Global},
 
-	schema.TTLColumnParameter: {schema.Global, schema.Regional, schema.RegionalByRow},
-	schema.TTLParameter:       {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLColumnParameter:   {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLOverrideParameter: {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLParameter:         {schema.Global, schema.Regional, schema.RegionalByRow},
 }
 
 // isPostgresParameter reports whether name tunes PostgreSQL's storage. Such a parameter has no effect.
@@ -92,6 +93,7 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	if b.table.PartitionBound != nil {
 		b.completePartitionExpiry(set, reset)
 	}
+	b.applyOverrideParameter()
 	kind := schema.LocalityKind(strings.ToLower(b.getParameter("locality", string(schema.Regional))))
 	if !slices.Contains(localityParameters["locality"], kind) {
 		fail(pgerrcode.InvalidParameterValue,

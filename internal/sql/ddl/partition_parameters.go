@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/clusterversion"
@@ -16,7 +17,8 @@ import (
 // listLocalityOptions returns the parameters of t that decide where its rows are stored, in the form of a WITH clause.
 func listLocalityOptions(t *schema.Table) (options []*pg_query.Node) {
 	for _, parameter := range t.Parameters {
-		if localityParameters[parameter.Name] != nil && parameter.Name != schema.DurabilityParameter && !schema.IsExpiryParameter(parameter) {
+		if localityParameters[parameter.Name] != nil && parameter.Name != schema.DurabilityParameter && parameter.Name != schema.TTLOverrideParameter &&
+			!schema.IsExpiryParameter(parameter) {
 			options = append(options, pg_query.MakeSimpleDefElemNode(parameter.Name, pg_query.MakeStrNode(parameter.Value), 0))
 		}
 	}
@@ -34,6 +36,7 @@ func (b *tableBuilder) inheritLocality(parent, old *schema.Table) {
 // followParentParameters follows the change from old, which is nil for a new partition, to parent. An own ttl that equals
 // the parent's counts as a copy, unless it has differed before.
 func (b *tableBuilder) followParentParameters(parent, old *schema.Table) {
+	b.applyOverrideParameter()
 	needsCopies := b.Context.Txn.GetClusterVersion() < clusterversion.Version6
 	previous, current := b.base.GetExpiryParameters(old), b.editor.GetExpiryParameters(parent)
 	bound, effective, none := b.table.PartitionBound, b.base.GetExpiryParameters(b.table), schema.ExpiryParameters{}
@@ -72,4 +75,15 @@ func (b *tableBuilder) completePartitionExpiry(set, reset []schema.Parameter) {
 func (b *tableBuilder) overrideParentExpiry() {
 	bound := b.table.PartitionBound
 	bound.InheritsExpiry, bound.OverridesExpiry = false, b.Context.Txn.GetClusterVersion() >= clusterversion.Version6
+}
+
+// applyOverrideParameter moves ttl_override into the bound of a partition.
+func (b *tableBuilder) applyOverrideParameter() {
+	isOverride := func(parameter schema.Parameter) bool { return parameter.Name == schema.TTLOverrideParameter }
+	if value := b.getParameter(schema.TTLOverrideParameter, "on"); value != "on" {
+		fail(pgerrcode.InvalidParameterValue, `invalid ttl_override "%s"; the only valid value is: on`, value)
+	} else if b.table.PartitionBound != nil && slices.ContainsFunc(b.table.Parameters, isOverride) {
+		b.table.Parameters = slices.DeleteFunc(b.table.Parameters, isOverride)
+		b.overrideParentExpiry()
+	}
 }

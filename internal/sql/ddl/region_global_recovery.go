@@ -3,8 +3,12 @@ package ddl
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -31,6 +35,9 @@ func FinishGlobalRecovery(
 				recoveryCount++ // The lost entries may include the call for that recovery.
 			}
 		}
+		// The lost commits may include the end of a restore, after which clients have changed its rows.
+		pgerror.Raise(jobs.RollBackKind(ctx, txn, RestoreKind, func([]byte) bool { return true }, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+			"nothing was restored, because the global group was recovered meanwhile; start the restore again")))
 		editor.SkipLostIdentifiers(int64(fenceTime))
 		for _, relation := range editor.ListBaseTables() {
 			if needsRepair && relation.Locality.Kind != schema.Global {

@@ -74,6 +74,24 @@ func (e *RegionEditor) PrepareForRecoveredRows(
 	})
 }
 
+// removeFromRepairStates follows the drop of the region, which no later repair would visit.
+func (e *RegionEditor) removeFromRepairStates(editor *schema.Editor) {
+	for _, relation := range editor.ListBaseTables() {
+		old := relation.RepairState
+		state := schema.RepairState{UnrepairedHomes: schema.SetMembership(old.UnrepairedHomes, e.region, false)}
+		isChanged := slices.Contains(old.UnrepairedHomes, e.region)
+		for storageID, homes := range old.IncompleteHomes {
+			state.AddIncompleteHomes(storageID, schema.SetMembership(homes, e.region, false))
+			isChanged = isChanged || slices.Contains(homes, e.region)
+		}
+		if isChanged {
+			edited := cloneForRepair(relation)
+			edited.RepairState = state
+			editor.Put(edited)
+		}
+	}
+}
+
 // repairTables starts with the tables that statements wait for.
 func (c *IntegrityCheck) repairTables(ctx context.Context, e *RegionEditor) error {
 	_, layouts, err := e.ListTables(ctx)

@@ -151,7 +151,10 @@ func (e *RegionEditor) editState(
 	}
 	editor := catalog.Edit()
 	editor.SetRegionState(e.manager.store.InitialRegions(), e.region, e.name, to)
-	return state, editor.Save(txn)
+	if to == schema.RegionDropped {
+		e.removeFromRepairStates(editor)
+	}
+	return state, e.manager.saveEdits(ctx, txn, catalog, editor)
 }
 
 // checkEmpty returns 55000 if a table or a row is homed in the region. generation is that of its snapshot.

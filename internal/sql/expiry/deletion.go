@@ -55,13 +55,14 @@ func (s service) deleteExpiredRows(ctx context.Context, txn kv.Txn, batch *jobs.
 	}
 	session := pgerror.Must(s.openSession(ctx, catalog, relation, sessionParameters))
 	defer session.Close()
-	return deletion{session, batch, relation, expiry, isExpired}.deleteRows(keys)
+	return deletion{session, batch, relation, clusterid.RegionID(payload.Home), expiry, isExpired}.deleteRows(keys)
 }
 
 type deletion struct {
 	session   Session
 	batch     *jobs.Batch
 	relation  *schema.Table
+	home      clusterid.RegionID
 	expiry    *schema.Expiry
 	isExpired func(types.Value) bool
 }
@@ -101,7 +102,8 @@ func (d deletion) prepareDeletion(x *executor.Executor, keys [][]byte) *exec.Sta
 	catalog, txn := x.Txn.Schema.Catalog, x.Context.Txn
 	pgerror.Raise(x.Txn.CheckWritable("DELETE"))
 	pgerror.Raise(d.batch.CheckLease(x.Context.Ctx, txn))
-	if !schema.Equal(catalog.GetDescriptor(d.relation.OID), d.relation) || !reflect.DeepEqual(findExpiry(catalog, d.relation), d.expiry) {
+	if !schema.Equal(catalog.GetDescriptor(d.relation.OID), d.relation) || !reflect.DeepEqual(findExpiry(catalog, d.relation), d.expiry) ||
+		deriveJobID(txn, catalog, d.relation, d.home) != d.batch.GetID() {
 		return nil
 	}
 	x.Txn.Schema.RecordUseOfAll()

@@ -15,6 +15,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
@@ -103,26 +104,41 @@ func (s service) discoverJobs(ctx context.Context) error {
 			return nil, err
 		}
 		for _, relation := range catalog.FilterTables(func(relation *schema.Table) bool { return findExpiry(catalog, relation) != nil }) {
-			for _, home := range s.getPrimaryIndex(catalog, relation).Layout.Homes {
-				description := catalog.GetFullName(relation)
-				if home != clusterid.GlobalHome {
-					description += " in " + s.node.Store.GetRegionName(home)
-				}
-				definitions = append(definitions, jobs.Definition{
-					ID: jobs.DeriveID(kind, relation.OID, home, relation.Owner), Kind: kind, Description: description, Owner: relation.Owner,
-					Payload: &jobspb.RowExpiry{Table: relation.OID, Home: uint32(home), Owner: relation.Owner}, IsIrreversible: true, RedactsErrors: true,
-				})
-			}
+			definitions = append(definitions, defineJobs(txn, s.node.Store, catalog, relation)...)
 		}
 		return definitions, nil
 	})
 }
 
+func defineJobs(txn kv.Txn, store kv.Store, catalog *schema.Catalog, relation *schema.Table) (definitions []jobs.Definition) {
+	for _, home := range table.NewLayout(relation, catalog.GetRegions(store.InitialRegions())).Homes {
+		description := catalog.GetFullName(relation)
+		if home != clusterid.GlobalHome {
+			description += " in " + store.GetRegionName(home)
+		}
+		definitions = append(definitions, jobs.Definition{
+			ID: deriveJobID(txn, catalog, relation, home), Kind: kind, Description: description, Owner: relation.Owner,
+			Payload: &jobspb.RowExpiry{Table: relation.OID, Home: uint32(home), Owner: relation.Owner}, IsIrreversible: true, RedactsErrors: true,
+		})
+	}
+	return definitions
+}
+
+// deriveJobID identifies the only job that may delete the rows of relation in home. A table with other ancestors thus gets
+// a new job, which starts paused if one of theirs is.
+func deriveJobID(txn kv.Txn, catalog *schema.Catalog, relation *schema.Table, home clusterid.RegionID) int64 {
+	subject := []any{relation.OID, home, relation.Owner}
+	for bound := relation.PartitionBound; bound != nil && txn.GetClusterVersion() >= clusterversion.Version6; {
+		subject, bound = append(subject, bound.Parent), catalog.GetTable(bound.Parent).PartitionBound
+	}
+	return jobs.DeriveID(kind, subject...)
+}
+
 // listSpans returns none once the job has nothing more to do.
-func (s service) listSpans(ctx context.Context, txn kv.Txn, payload *jobspb.RowExpiry) []kvkey.Span {
+func (s service) listSpans(ctx context.Context, txn kv.Txn, jobID int64, payload *jobspb.RowExpiry) []kvkey.Span {
 	catalog := pgerror.Must(s.node.Catalogs.GetCatalog(ctx, txn))
 	relation := catalog.GetTable(payload.Table)
-	if findExpiry(catalog, relation) == nil || relation.Owner != payload.Owner {
+	if findExpiry(catalog, relation) == nil || deriveJobID(txn, catalog, relation, clusterid.RegionID(payload.Home)) != jobID {
 		return nil
 	}
 	return slices.DeleteFunc(s.getPrimaryIndex(catalog, relation).ListSpans(), func(span kvkey.Span) bool {
@@ -136,7 +152,7 @@ func (s service) runScan(ctx context.Context, job *jobs.Execution) error {
 	var spans []kvkey.Span
 	for isDue := false; !isDue; {
 		pgerror.Raise(job.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-			if spans = s.listSpans(ctx, txn, payload); len(spans) == 0 {
+			if spans = s.listSpans(ctx, txn, job.GetID(), payload); len(spans) == 0 {
 				return job.Finish(ctx, txn)
 			}
 			return nil

@@ -101,3 +101,39 @@ func TestPauseCoversPartitionsAndOutlastsChangesOfOwnerAndHome(t *testing.T) {
 		expectRemaining(t, connection, "6")
 	})
 }
+
+func TestPauseCoversAnAttachedTableThatHasItsOwnJob(t *testing.T) {
+	runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		const jobOfVisits = "(min(job_id)) FROM regionsql.jobs WHERE kind = 'row expiry' AND description LIKE '%visits in us-east'"
+		servertest.Execute(t, connection, createVisits+`DELETE FROM visits;
+			ALTER TABLE visits DETACH PARTITION nested; ALTER TABLE nested SET (ttl_column = 'at', ttl = '30 days')`)
+		waitUntilTrue(t, connection, "SELECT count(*) = 8 FROM regionsql.jobs WHERE kind = 'row expiry'")
+		servertest.Execute(t, connection, "SELECT regionsql.pause_job"+jobOfVisits)
+		servertest.Execute(t, connection, `ALTER TABLE visits ATTACH PARTITION nested FOR VALUES IN (4, 5);
+			INSERT INTO visits SELECT generate_series(1, 6)`)
+		expectRemaining(t, connection, "1,2,3,4,5,6")
+		servertest.Execute(t, connection, "SELECT regionsql.resume_job"+jobOfVisits)
+		expectRemaining(t, connection, "6")
+	})
+}
+
+// The test loads the partitions as pg_dump does: it creates each with its parameters, and then attaches it.
+func TestDumpKeepsAnOverrideThatEqualsTheParent(t *testing.T) {
+	for name, change := range map[string]string{
+		"own ttl":   "ALTER TABLE visits SET (ttl = '1 year')",
+		"exemption": "ALTER TABLE own_ttl RESET (ttl_column, ttl); ALTER TABLE visits RESET (ttl_column, ttl)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+				servertest.Execute(t, connection, createVisits+change+`; SET application_name = pg_dump; SET regionsql.dump_locality = on;
+					DO $$ DECLARE options text := (SELECT ' WITH (' || string_agg(format('%s = %L', option_name, option_value), ', ') || ')'
+						FROM pg_class, pg_options_to_table(reloptions) WHERE relname = 'own_ttl');
+					BEGIN EXECUTE 'CREATE TABLE loaded (LIKE visits INCLUDING DEFAULTS)' || coalesce(options, ''); END $$`)
+				servertest.Execute(t, connection, `RESET application_name; ALTER TABLE visits ATTACH PARTITION loaded FOR VALUES IN (7);
+					INSERT INTO visits VALUES (7); ALTER TABLE visits SET (ttl_column = 'at', ttl = '1 day')`)
+				expectRemaining(t, connection, "6")
+				servertest.WaitUntilTrue(t, connection, 0, "SELECT EXISTS (TABLE loaded)")
+			})
+		})
+	}
+}

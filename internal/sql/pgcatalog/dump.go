@@ -28,7 +28,7 @@ const (
 var (
 	localityParameters = []string{
 		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
-		"durability", schema.TTLColumnParameter, schema.TTLParameter,
+		"durability", schema.TTLColumnParameter, schema.TTLParameter, schema.TTLOverrideParameter,
 	}
 	// randomUUIDCall also matches quoted tokens, so that it never starts inside one.
 	randomUUIDCall = regexp.MustCompile(`(?:(?:` + identifierPattern + `|[\w$]+)\.)?` +
@@ -76,6 +76,9 @@ func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Param
 	if exemption := s.Catalog.FindExemption(table); exemption.TTL != "" && s.isDumping() {
 		parameters = append(parameters, schema.Parameter{Name: schema.TTLColumnParameter, Value: exemption.Column},
 			schema.Parameter{Name: schema.TTLParameter, Value: exemption.TTL})
+	}
+	if s.Catalog.HasHiddenOverride(table) && s.isDumping() {
+		parameters = append(parameters, schema.Parameter{Name: schema.TTLOverrideParameter, Value: "on"})
 	}
 	return parameters
 }

@@ -16,6 +16,8 @@ import (
 const (
 	TTLColumnParameter = "ttl_column"
 	TTLParameter       = "ttl"
+	// TTLOverrideParameter carries PartitionBound.OverridesExpiry in a dump. A table keeps it until it is a partition.
+	TTLOverrideParameter = "ttl_override"
 )
 
 // Expiry says that a row is deleted once the time in one of its columns is older than TTL.
@@ -71,6 +73,11 @@ func (c *Catalog) FindExemption(t *Table) ExpiryParameters {
 		return ExpiryParameters{}
 	}
 	return ExpiryParameters{Column: inherited.Column, TTL: "100000 years"}
+}
+
+// HasHiddenOverride reports whether t is a partition that does not follow the ttl of its parent, although the two are equal.
+func (c *Catalog) HasHiddenOverride(t *Table) bool {
+	return t.PartitionBound != nil && t.PartitionBound.OverridesExpiry && c.GetExpiryParameters(t) == c.GetExpiryParameters(c.getParentTable(t))
 }
 
 // ResolveExpiry returns an error if parameters are invalid for t.
