@@ -47,6 +47,10 @@ func TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips(t *testi
 			lost: "ALTER TABLE items ALTER id TYPE bigint", minCount: 32},
 		{name: "in_domain", options: "INCREMENT 1000000", kept: "CREATE DOMAIN number AS int DEFAULT nextval('in_domain')",
 			lost: "ALTER DOMAIN number DROP DEFAULT", minCount: 32},
+		{name: "in_smallint", options: "INCREMENT 30", setup: "CREATE TABLE small (id smallint DEFAULT nextval('in_smallint'))",
+			lost: "DROP TABLE small", minCount: 32},
+		{name: "as_text", options: "INCREMENT 1000000", kept: "CREATE TABLE named (id int DEFAULT nextval('as_text'::text))",
+			lost: "DROP TABLE named", minCount: 32},
 		{name: "lowered", options: "START 500 MAXVALUE 1000", kept: "SELECT setval('lowered', 1)", lost: "SELECT setval('lowered', 500)"},
 		{name: "cyclic", options: "MAXVALUE 1000", lost: "ALTER SEQUENCE cyclic CYCLE", minCount: 60},
 	}

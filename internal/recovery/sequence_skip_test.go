@@ -47,7 +47,7 @@ func TestS21RecoveryKeepsASequenceWithinAPaddedTextAndADecimalColumn(t *testing.
 				c numeric(19) DEFAULT nextval('s3'), d numeric DEFAULT nextval('s4')) WITH (locality = 'global')`)
 		loseGlobalEntries(t, cluster, "INSERT INTO items DEFAULT VALUES")
 		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
-		expectTrue(t, connection, "INSERT INTO items DEFAULT VALUES RETURNING a = '67108865' AND b = 67108865 AND c = 281474976710657 AND d = c")
+		expectTrue(t, connection, "INSERT INTO items DEFAULT VALUES RETURNING a = '06250000' AND b = 67108865 AND c = 281474976710657 AND d = c")
 	})
 }
 
@@ -59,5 +59,19 @@ func TestS21RecoveryRepeatsTheLostSkipOfAnEarlierOne(t *testing.T) {
 			testutil.RequireNoError(t, err)
 		}
 		expectTrue(t, cluster.Connect(1), "SELECT nextval('ids') = (3::bigint << 48) + 1")
+	})
+}
+
+func TestS21RecoveryKeepsASequenceWithinTheValuesThatItsColumnHolds(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE "S2"; CREATE SEQUENCE s3; CREATE SEQUENCE s4 INCREMENT -1; CREATE SEQUENCE s5;
+			CREATE TABLE items (a smallint DEFAULT nextval('s1') UNIQUE, b int DEFAULT nextval('public."S2"'::text) UNIQUE,
+				c text DEFAULT lpad(nextval('s3')::text, 6, '0') UNIQUE, d numeric(6, 2) DEFAULT nextval('s4') UNIQUE,
+				e int DEFAULT nextval(('s5'::text)::regclass) UNIQUE) WITH (locality = 'global')`)
+		loseGlobalEntries(t, cluster, "INSERT INTO items SELECT FROM generate_series(1, 10)")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
+		expectTrue(t, connection, `WITH added AS (INSERT INTO items SELECT FROM generate_series(1, 100) RETURNING *)
+			SELECT bool_and(least(a, b, c::int, -d, e) > 10) FROM added`)
 	})
 }

@@ -47,41 +47,21 @@ func TestPartialRecoveryStillGivesRepeatedValuesOfASequenceWithoutAColumn(t *tes
 	})
 }
 
-// Only the type of a column limits the skip, and lpad truncates a longer text.
-func TestShortPaddedSequenceStillGivesRepeatedValues(t *testing.T) {
+// Nothing records which column a function stores the values in, so the range of that column does not limit the skip.
+func TestSequenceInAFunctionStillGivesValuesBeyondItsColumn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, `CREATE SEQUENCE numbers;
-			CREATE TABLE invoices (code text DEFAULT lpad(nextval('numbers')::text, 6, '0')) WITH (locality = 'global')`)
+		servertest.Execute(t, connection, `CREATE SEQUENCE ids; CREATE FUNCTION draw_id() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('ids') $$;
+			CREATE TABLE items (id int DEFAULT draw_id()) WITH (locality = 'global')`)
 		cluster.Kill(1, 2)
 		_, err := cluster.Recover(t.Context(), 3, servertest.RecoverOptions{
 			Name: "global", AcceptsDataLoss: true, DestroyedRegions: []string{"us-east", "us-west"}, Timeout: 2 * time.Minute,
 		})
 		testutil.RequireNoError(t, err)
-		servertest.Execute(t, connection, "INSERT INTO invoices VALUES (DEFAULT), (DEFAULT)")
-		if servertest.QueryValue[int](t, connection, "SELECT count(DISTINCT code) FROM invoices") != 1 {
-			t.Errorf("two invoices have distinct codes, expected the same; %s", removalHint)
-		}
-	})
-}
-
-// A default that names its sequence as text records no dependency, so the range of its column does not limit the skip.
-func TestSequenceNamedAsTextStillGivesValuesBeyondItsColumn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE s2;
-			CREATE TABLE items (by_oid int DEFAULT nextval('s1'), by_text int DEFAULT nextval('s2'::text)) WITH (locality = 'global')`)
-		cluster.Kill(1, 2)
-		_, err := cluster.Recover(t.Context(), 3, servertest.RecoverOptions{
-			Name: "global", AcceptsDataLoss: true, DestroyedRegions: []string{"us-east", "us-west"}, Timeout: 2 * time.Minute,
-		})
-		testutil.RequireNoError(t, err)
-		servertest.Execute(t, connection, "INSERT INTO items (by_text) VALUES (0)")
-		_, err = connection.Exec(t.Context(), "INSERT INTO items (by_oid) VALUES (0)")
+		_, err = connection.Exec(t.Context(), "INSERT INTO items DEFAULT VALUES")
 		if servertest.GetSQLState(err) != pgerrcode.NumericValueOutOfRange {
-			t.Errorf("the default of by_text gives the error %v, expected 22003; %s", err, removalHint)
+			t.Errorf("the default gives the error %v, expected 22003; %s", err, removalHint)
 		}
 	})
 }

@@ -109,13 +109,13 @@ func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog,
 	}
 	isSelected := func(t *schema.Table) bool { return isAffected[t.OID] || isAffected[t.Sequence.OwnerTable] }
 	oldRules := map[schema.OID]skipRule{}
-	for _, rule := range listSkipRules(base, isSelected) {
+	for _, rule := range listSkipRules(txn, base, isSelected) {
 		oldRules[rule.relation.OID] = rule
 	}
-	for _, rule := range listSkipRules(edited, isSelected) {
+	for _, rule := range listSkipRules(txn, edited, isSelected) {
 		rules := []skipRule{rule}
 		if old, exists := oldRules[rule.relation.OID]; exists {
-			if old.isNarrow == rule.isNarrow && HaveSameValues(old.relation.Sequence, rule.relation.Sequence) {
+			if old.sequenceUse == rule.sequenceUse && HaveSameValues(old.relation.Sequence, rule.relation.Sequence) {
 				continue
 			}
 			rules = append(rules, old)
@@ -125,17 +125,6 @@ func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog,
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-// listDependencies includes the sequences in the defaults of the relation or domain oid.
-func listDependencies(catalog *schema.Catalog, oid schema.OID) []schema.OID {
-	if relation := catalog.GetTable(oid); relation != nil {
-		return relation.Dependencies
-	}
-	if u, isType := catalog.GetDescriptor(oid).(*schema.UserType); isType && u.Domain != nil {
-		return schema.ListDefaultSequences(u.Domain.Default)
 	}
 	return nil
 }
@@ -163,7 +152,7 @@ func (s *Sequences) readLimitStates(ctx context.Context, options kv.StatementOpt
 			return err
 		}
 		states = nil
-		for _, rule := range listSkipRules(catalog, isSelected) {
+		for _, rule := range listSkipRules(txn, catalog, isSelected) {
 			state, err := rule.readLimitState(ctx, txn, trackedRead)
 			if err != nil {
 				return err

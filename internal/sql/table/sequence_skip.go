@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
 const (
@@ -22,56 +20,6 @@ const (
 	minWideSkipCount = 1 << 26
 )
 
-// skipRule determines how far a recovery of the global group advances a sequence.
-type skipRule struct {
-	relation *schema.Table
-	// isNarrow is set if the sequence, its owner, or a column or domain with it in its default has a narrow type.
-	isNarrow bool
-}
-
-// isNarrowType reports whether a column of type t may not hold wideSkipDistance. A string is often padded to a fixed
-// width by lpad, which truncates a longer number.
-func isNarrowType(t types.Type) bool {
-	precision, scale, hasPrecision := t.NumericPrecision()
-	return t.Is(types.Int2) || t.Is(types.Int4) || t.Category() == types.StringCategory || hasPrecision && precision-scale < wideSkipDigitCount
-}
-
-// listSkipRules returns the rules of the sequences that isSelected accepts.
-func listSkipRules(catalog *schema.Catalog, isSelected func(*schema.Table) bool) (rules []skipRule) {
-	relations := catalog.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil && isSelected(t) })
-	if len(relations) == 0 {
-		return nil
-	}
-	isNarrow := map[schema.OID]bool{}
-	addUse := func(sequence schema.OID, valueType types.Type) {
-		isNarrow[sequence] = isNarrow[sequence] || isNarrowType(valueType)
-	}
-	for _, relation := range relations {
-		sequence := relation.Sequence
-		addUse(relation.OID, sequence.Type)
-		if owner := catalog.GetTable(sequence.OwnerTable); owner != nil && owner.GetColumn(sequence.OwnerColumn) != nil {
-			addUse(relation.OID, owner.GetColumn(sequence.OwnerColumn).Type)
-		}
-	}
-	isListed := func(oid schema.OID) bool { _, exists := isNarrow[oid]; return exists }
-	for _, dependent := range catalog.FilterTables(func(t *schema.Table) bool { return slices.ContainsFunc(t.Dependencies, isListed) }) {
-		for _, column := range dependent.Columns {
-			for _, sequence := range schema.ListDefaultSequences(column.Default) {
-				addUse(sequence, column.Type)
-			}
-		}
-	}
-	for domain := range catalog.ListDomains {
-		for _, sequence := range schema.ListDefaultSequences(domain.Default) {
-			addUse(sequence, domain.BaseType)
-		}
-	}
-	for _, relation := range relations {
-		rules = append(rules, skipRule{relation, isNarrow[relation.OID]})
-	}
-	return rules
-}
-
 func acceptAll(*schema.Table) bool { return true }
 
 // countSkippedValues returns the number of increments by which a recovery advances position.
@@ -84,7 +32,11 @@ func (r skipRule) countSkippedValues(position SequencePosition) int64 {
 	if r.isNarrow {
 		valueCount, minCount = narrowSkipDistance/sequence.Increment, 0
 	}
-	return min(max(valueCount, -valueCount, minCount), int64(countSteps(sequence, position.LastValue)/skippedRangeDivisor))
+	bounded := *sequence
+	if r.storable.containsRange(valueRange{position.LastValue, position.LastValue}) { // Beyond it, the values have another use.
+		bounded.Minimum, bounded.Maximum = max(sequence.Minimum, r.storable.low), min(sequence.Maximum, r.storable.high)
+	}
+	return min(max(valueCount, -valueCount, minCount), int64(countSteps(&bounded, position.LastValue)/skippedRangeDivisor))
 }
 
 // getSkippedRange returns values that the sequence never returns after a recovery that finds it at position.
@@ -126,7 +78,7 @@ func (r valueRange) containsRange(other valueRange) bool { return r.intersectRan
 // global log may have had. It renews the limits without the destroyed regions, and without a confirmation by the
 // others: one that lacks this commit counts it in the recoveryCount of its own recovery.
 func SkipLostValues(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, recoveryCount int) error {
-	for _, rule := range listSkipRules(catalog, acceptAll) {
+	for _, rule := range listSkipRules(txn, catalog, acceptAll) {
 		state, err := rule.readLimitState(ctx, txn, trackedRead)
 		if err != nil {
 			return err
