@@ -25,6 +25,17 @@ func storeAmbiguousDates(t *testing.T, cluster *servertest.Cluster) {
 		editor, orders := catalog.Edit(), schema.Clone(catalog.FindTable(schema.PublicNamespaceOID, "orders"))
 		for i := range orders.Columns {
 			orders.Columns[i].Generated = replacer.Replace(orders.Columns[i].Generated)
+			if orders.Columns[i].Name == "placed" {
+				orders.Columns[i].Default = replacer.Replace(orders.Columns[i].Default)
+			}
+		}
+		for i := range orders.Checks {
+			orders.Checks[i].Expression = replacer.Replace(orders.Checks[i].Expression)
+		}
+		for _, view := range catalog.FilterTables((*schema.Table).HasQuery) {
+			view = schema.Clone(view)
+			view.Query = replacer.Replace(view.Query)
+			editor.Put(view)
 		}
 		for i := range orders.Indexes {
 			index := &orders.Indexes[i]
@@ -71,4 +82,17 @@ func TestOldIndexLiteralsIgnoreDateStyle(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOldLiteralsOfViewsChecksAndDefaultsIgnoreDateStyle(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := servertest.Start(t, singleNode)
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE orders (placed date DEFAULT '2020-01-02' CHECK (placed >= '2020-01-02'));
+			CREATE VIEW first_orders AS SELECT '2020-01-02'::text::date AS converted FROM orders WHERE placed = '2020-01-02'`)
+		storeAmbiguousDates(t, cluster)
+		servertest.Execute(t, connection, "SET DateStyle = 'ISO, DMY'")
+		// As in PostgreSQL, a cast from text follows the reader.
+		expectTrue(t, connection, "INSERT INTO orders DEFAULT VALUES RETURNING placed = '2020-01-02'", "SELECT converted = '2020-02-01' FROM first_orders")
+	})
 }

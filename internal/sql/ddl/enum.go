@@ -144,7 +144,7 @@ func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newTe
 
 // replaceArrayElement returns text unchanged unless it is an array literal with the element oldText.
 func replaceArrayElement(text, oldText, newText string) string {
-	return mapArrayLiteral(text, func(element string) string {
+	return schema.MapArrayLiteral(text, func(element string) string {
 		if element == oldText {
 			return newText
 		}

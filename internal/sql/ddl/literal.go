@@ -22,13 +22,15 @@ var nonDefaultEnv = types.Env{
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
-// It also calls onRelationLiteral for each literal of type regclass or regclass[], and of a user-defined regconfig.
+// It also calls onRelationLiteral for each literal of type regclass or regclass[], and of another reg type that names a user's object.
 func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String, types.Type)) *plan.Environment {
 	environment := *s.Environment
 	environment.OnRoutineUse = bindRoutineCall
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
 		if holdsRelations(t) || t.Is(types.RegConfig) && s.bindConfigurationLiteral(literal) {
 			onRelationLiteral(literal, t)
+		} else if s.bindObjectLiteral(literal, t.Base()) {
+			onRelationLiteral(literal, t.Base())
 		}
 		if !t.Contains(func(part types.Type) bool { return part.Category() == types.DateTimeCategory }) {
 			return
@@ -59,13 +61,13 @@ func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Envir
 		return
 	}
 	for literal, t := range needsCast {
-		if t.IsArray() {
+		if t.IsArray() && holdsRelations(t) {
 			literal.Sval = s.bindRelationArray(literal.Sval)
 		}
 	}
 	nodes := parse.ListNodes[*pg_query.Node](tree)
 	for _, node := range nodes {
-		if cast := node.GetTypeCast(); cast != nil && slices.Contains([]string{"regclass", "regconfig"}, getLastString(cast.TypeName.Names)) {
+		if cast := node.GetTypeCast(); cast != nil && isBoundTypeName(getLastString(cast.TypeName.Names)) {
 			delete(needsCast, cast.Arg.GetAConst().GetSval())
 		}
 	}
@@ -84,32 +86,12 @@ func holdsRelations(t types.Type) bool {
 // bindRelationArray returns the regclass[] literal text with OIDs for its relation names. As in PostgreSQL, those
 // relations are no dependencies.
 func (s *statement) bindRelationArray(text string) string {
-	return mapArrayLiteral(text, func(name string) string {
+	return schema.MapArrayLiteral(text, func(name string) string {
 		if oid := s.findBindableRelation(name); oid != 0 {
 			return fmt.Sprint(oid)
 		}
 		return name
 	})
-}
-
-// mapArrayLiteral returns text unchanged unless it is an array literal of which replace changes an element.
-func mapArrayLiteral(text string, replace func(element string) string) string {
-	textArray := pgerror.Must(types.ArrayOf(types.Text))
-	array, err := types.ParseText(nil, textArray, text)
-	if err != nil {
-		return text
-	}
-	elements, isChanged := array.Array().Elements, false
-	for i, element := range elements {
-		if !element.IsNull() {
-			elements[i] = types.NewString(replace(element.Text()))
-			isChanged = isChanged || !types.Equal(element, elements[i])
-		}
-	}
-	if !isChanged {
-		return text
-	}
-	return types.FormatText(nil, textArray, array)
 }
 
 // findBindableRelation returns the OID of the relation or index that text names. It returns 0 for an OID or a
@@ -133,7 +115,7 @@ func (b *tableBuilder) storeDefaultLiteral(text string, t types.Type) string {
 	env := b.Context.Env
 	env.FloatDigitsDropped = 0
 	stored := formatTypedLiteral(types.FormatText(&env, t, pgerror.Must(types.ParseText(&env, t, text))), t.Base())
-	if holdsRelations(t) || t.Is(types.RegConfig) {
+	if holdsRelations(t) || t.Is(types.RegConfig) || holdsObjects(t) {
 		return b.storeExpression(parseExpression(stored), "DEFAULT expression")
 	}
 	return stored

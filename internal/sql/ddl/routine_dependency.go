@@ -45,9 +45,6 @@ func (s *statement) describeRoutine(routine *schema.Routine) string {
 
 // dropRoutineDependents follows the edits of a statement.
 func (s *statement) dropRoutineDependents() {
-	if !s.base.HasRoutines() {
-		return
-	}
 	visited := map[schema.OID]schema.Descriptor{}
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
@@ -63,7 +60,12 @@ func (s *statement) dropRoutineDependents() {
 				d.dropDependentTriggers(func(t *schema.Trigger) bool { return t.Function == oid })
 				d.dropCallers(oid)
 			}
-			d.dropDependentRoutines(original)
+			if current == nil {
+				d.dropLiteralUsers(original)
+			}
+			if s.base.HasRoutines() {
+				d.dropDependentRoutines(original)
+			}
 		}
 	}
 }

@@ -25,6 +25,8 @@ var errConcurrentChange = pgerror.New(pgerrcode.ObjectInUse,
 
 // statement is one run of a schema change. Its Environment resolves names in editor.
 type statement struct {
+	// literalUsers caches listLiteralUsers.
+	literalUsers []schema.Descriptor
 	Request
 	manager  *Manager
 	command  *Command

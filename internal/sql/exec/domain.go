@@ -14,12 +14,14 @@ import (
 type DomainCheck struct {
 	Operation
 	Validator *Validator
+	// SkipsNullParts accepts the NULL fields and elements that an assignment to another part has left.
+	SkipsNullParts bool
 }
 
 func (e *DomainCheck) Eval(s *State) (types.Value, error) {
 	value, err := e.Arguments[0].Eval(s)
 	if err == nil {
-		err = e.Validator.CheckValue(s, value, false)
+		err = e.Validator.checkValue(s, value, false, e.SkipsNullParts)
 	}
 	return value, err
 }
@@ -53,17 +55,21 @@ type DomainCondition struct {
 }
 
 // CheckValue accepts a nil v. A value that isStored is exempt from the conditions that are NotValid.
-func (v *Validator) CheckValue(s *State, value types.Value, isStored bool) (err error) {
-	if v == nil {
+func (v *Validator) CheckValue(s *State, value types.Value, isStored bool) error {
+	return v.checkValue(s, value, isStored, false)
+}
+
+func (v *Validator) checkValue(s *State, value types.Value, isStored, skipsNull bool) (err error) {
+	if v == nil || skipsNull && value.IsNull() {
 		return nil
 	}
 	if array := value.Array(); array != nil && v.Element != nil {
 		for i := 0; i < len(array.Elements) && err == nil; i++ {
-			err = cmp.Or(v.Element.CheckValue(s, array.Elements[i], isStored), s.CheckCancellation())
+			err = cmp.Or(v.Element.checkValue(s, array.Elements[i], isStored, skipsNull), s.CheckCancellation())
 		}
 	} else if record := value.Record(); record != nil {
 		for i := 0; i < min(len(v.Fields), len(record.Values)) && err == nil; i++ {
-			err = cmp.Or(v.Fields[i].CheckValue(s, record.Values[i], isStored), s.CheckCancellation())
+			err = cmp.Or(v.Fields[i].checkValue(s, record.Values[i], isStored, skipsNull), s.CheckCancellation())
 		}
 	}
 	if err != nil {

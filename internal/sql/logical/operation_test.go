@@ -224,3 +224,15 @@ func TestS35BackfillSendsNoNullForADroppedColumn(t *testing.T) {
 		checkChanges(t, connection, "s", "t: UPDATE: id:2 a:2 b:2")
 	})
 }
+
+func TestUpdateToAnEqualKeyWithAnotherTextHasTheOldKey(t *testing.T) {
+	runOnCluster(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		executeEach(t, connection, "CREATE TABLE t (id numeric PRIMARY KEY, n int); INSERT INTO t VALUES (11, 1)")
+		createTextSlot(t, connection, "s")
+		executeEach(t, connection, "UPDATE t SET id = 11.0", "CREATE PUBLICATION p FOR TABLE t", "UPDATE t SET id = 11.00", "UPDATE t SET id = id, n = 2")
+		checkChanges(t, connection, "s",
+			"t: UPDATE: old-key: id[numeric]:11 new-tuple: id[numeric]:11.0 n:1",
+			"t: UPDATE: old-key: id[numeric]:11.0 new-tuple: id[numeric]:11.00 n:1", "t: UPDATE: id[numeric]:11.00 n:2")
+	})
+}

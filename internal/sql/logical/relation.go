@@ -203,13 +203,18 @@ func isSameValue(a, b types.Value) bool {
 	return types.Equal(a, b)
 }
 
+// hasSameText also distinguishes equal values such as 11 and 11.0, which a consumer may use as two keys.
+func hasSameText(t types.Type, a, b types.Value) bool {
+	return isSameValue(a, b) && (a.IsNull() || t.IsKeyLossless() || types.FormatText(nil, t, a) == types.FormatText(nil, t, b))
+}
+
 // needsOldRow reports whether an update must carry the old identity.
 func (r *relation) needsOldRow(oldRow, newRow []types.Value) bool {
 	if !r.hasIdentityKey {
 		return r.table.ReplicaIdentity == schema.FullIdentity
 	}
 	for ordinal, isIdentity := range r.isIdentity {
-		if isIdentity && !isSameValue(oldRow[ordinal], newRow[ordinal]) {
+		if isIdentity && !hasSameText(r.table.Columns[ordinal].Type, oldRow[ordinal], newRow[ordinal]) {
 			return true
 		}
 	}

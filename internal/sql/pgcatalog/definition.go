@@ -96,6 +96,7 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	if strings.Contains(expression, "regconfig") {
 		expression = schema.ReplaceConfigurationLiterals(expression, s.getConfigurationName)
 	}
+	expression = schema.ReplaceObjectLiterals(expression, s.GetObjectName)
 	if strings.Contains(expression, "gateway_region") && s.getLocalityForm() != nativeForm {
 		expression = s.inlineGatewayRegion(expression)
 	}

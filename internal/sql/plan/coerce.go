@@ -192,7 +192,8 @@ func (c *compiler) tryCoerceToBase(value exec.Expr, target types.Type, context b
 	if !ok {
 		return nil
 	}
-	if c.readsMonthFirst {
+	// Only release 0.1.0, which had no DMY, stored a literal that depends on DateStyle. It did not record the time zone.
+	if c.readsMonthFirst || c.isStoredLiteral[value] && source.Is(types.Unknown) && !target.Contains(types.TimestampTZ.Is) {
 		value = respellMonthFirst(value, target.Base())
 	}
 	if literal, ok := value.(*exec.Constant); ok && source.Is(types.Unknown) && target.Is(types.RegConfig) && !literal.Value.IsNull() {

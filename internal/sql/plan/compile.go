@@ -143,6 +143,8 @@ type compiler struct {
 	isDayFirst bool
 	// readsMonthFirst is set between PinDateOrder and the call of its result.
 	readsMonthFirst bool
+	// isStoredLiteral has the string literals of text from the catalog.
+	isStoredLiteral map[exec.Expr]bool
 	// locksRowsAtFetch is Environment.LocksRowsAtFetch.
 	locksRowsAtFetch bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.

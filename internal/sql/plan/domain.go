@@ -10,8 +10,13 @@ import (
 
 // checkDomains returns value, which has the underlying type of target, as a value of target.
 func (c *compiler) checkDomains(value exec.Expr, target types.Type) exec.Expr {
+	return c.addDomainCheck(value, target, false)
+}
+
+// addDomainCheck is checkDomains with exec.DomainCheck.SkipsNullParts.
+func (c *compiler) addDomainCheck(value exec.Expr, target types.Type, skipsNullParts bool) exec.Expr {
 	if validator := c.getValidator(target); validator != nil {
-		value = &exec.DomainCheck{Operation: exec.NewOperation(target, value), Validator: validator}
+		value = &exec.DomainCheck{Operation: exec.NewOperation(target, value), Validator: validator, SkipsNullParts: skipsNullParts}
 	}
 	value = c.relabelValue(value, target)
 	if domain := c.environment.Catalog.GetDomain(target); domain != nil {

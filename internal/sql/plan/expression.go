@@ -120,6 +120,12 @@ func (s *Scope) bindLiteral(node *pg_query.A_Const) exec.Expr {
 		}
 		s.isOwnLiteral[constant] = true
 	}
+	if node.GetSval() != nil && s.Environment.IsStored {
+		if s.isStoredLiteral == nil {
+			s.isStoredLiteral = map[exec.Expr]bool{}
+		}
+		s.isStoredLiteral[constant] = true
+	}
 	if onUse := s.Environment.OnLiteralUse; onUse != nil && node.GetSval() != nil {
 		if s.literalUses == nil {
 			s.literalUses = map[exec.Expr]func(types.Type){}

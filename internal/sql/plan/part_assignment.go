@@ -19,9 +19,9 @@ func (s *Scope) CompilePartAssignment(
 	oldValue exec.Expr, steps []*pg_query.Node, name string, compileSource func(t types.Type) (exec.Expr, error),
 ) (exec.Expr, error) {
 	return catchError(func() exec.Expr {
-		return s.checkDomains(s.shareValues([]exec.Expr{oldValue}, func(shared []exec.Expr) exec.Expr {
+		return s.addDomainCheck(s.shareValues([]exec.Expr{oldValue}, func(shared []exec.Expr) exec.Expr {
 			return partAssignment{s, name, compileSource}.replacePart(shared[0], steps)
-		}), oldValue.Type())
+		}), oldValue.Type(), true)
 	})
 }
 

@@ -80,6 +80,7 @@ func ReplaceOIDsInText(text string, replace func(OID) OID) string {
 		return number
 	}
 	text = relationLiteral.ReplaceAllStringFunc(text, func(literal string) string { return decimalNumber.ReplaceAllStringFunc(literal, replaceNumber) })
+	text = ReplaceObjectLiterals(text, func(_ types.Type, oid OID) string { return strconv.Itoa(int(replace(oid))) })
 	return ReplaceRoutineNames(text, func(oid OID, name string) string { return FormatRoutineQualifier(replace(oid)) + "." + name })
 }
 
