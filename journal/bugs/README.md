@@ -383,7 +383,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
 | [`BETWEEN` and `IN` ran a volatile `WITH` query twice](between-runs-with-query-twice.md) | The copies of an operand read one table |
-| [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
+| [A global recovery advanced a sequence past the range of its column](sequence-skip-exceeds-column.md) | The range of the column bounds the skip, and with it the limit of reservations |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | The leader locks the first free row of many candidates |
@@ -479,6 +479,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A new group kept a dead node as its only standby](new-group-keeps-dead-standby.md) | A silent node is replaced at once while the group has no rows |
 | [Statements misread rows during a recovery of the global group](unfinished-global-recovery-misreads.md) | Schema changes and secondary indexes wait for its last commit, as sequences do |
 | [A lagging archive omitted a region that was added and dropped meanwhile](archive-omits-dropped-region.md) | A region gets its stream until it has left the topology |
+| [Expiry forgot its pause after an attachment or a restore](expiry-forgets-its-pause.md) | A job is tied to the ancestors of its table, and backups have the pauses |
+| [A slot and an index kept a dropped region](dropped-region-outlives-its-drop.md) | The drop invalidates the slot, and leaves the repair state |
+| [An archive listed empty chains, and hid a failing base backup](archive-status-hides-its-state.md) | It waits for the end of a recovery, and copies the error to its own job |
+| [A restore continued across a recovery of the global group](restore-outlives-global-recovery.md) | The recovery fails it, and none starts or ends before that |
+| [A feed omitted the old key when `11` became `11.0`](feed-omits-equal-old-key.md) | The comparison includes the text of the value |
+| [An assignment to one field or element gave a false `23502`](part-assignment-checks-other-parts.md) | It skips the NULL parts that it has not assigned |
 | [A change of the parent ended a partition's own `ttl` or its exemption](partition-loses-own-ttl.md) | Each difference from the parent is recorded |
 | [A subscription that was restored into its own cluster could be enabled](restored-subscription-is-enabled.md) | A restore clears its cluster |
 | [A second region that opened during a unique index build corrupted the index](region-add-breaks-unique-index-build.md) | Whether a build is sorted no longer depends on the regions |
@@ -552,7 +558,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A leader in another region got unlimited work](distant-leader-gets-unlimited-work.md) | A window of calls for each leader |
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
 | [Stored text changed its meaning with a table or type](stored-names-rebind.md) | A change compares the bindings before and after, and spells the earlier ones out |
-| [A stored `regtype` or `regproc` literal follows its name](stored-object-literals.md) | Open |
+| [A stored `regtype` or `regproc` literal followed its name](stored-object-literals.md) | It holds the OID, and blocks the drop of its object |
 | [A cascading truncation stopped a subscription](truncation-stops-subscription.md) | Only a child outside the publisher's statement refuses it |
 | [A healthy cluster counted progress as unavailability](progress-counted-as-unavailability.md) | Scans, large replies and planned transfers give evidence of progress |
 | [A slow node took its leadership back](slow-node-takes-leadership-back.md) | The leader compares its voters; slowness is found sooner |

@@ -11,7 +11,7 @@ a duplicate, and a query through the index missed that row. After an upgrade in 
 Later releases store no such literal in an index. The index upgrade repairs the entries that `DMY` sessions wrote under 0.2.0.
 
 **Elsewhere.** Index expressions and generated columns, a generated region column included, had the same mistake and have the same fix. Views, checks and defaults
-from 0.1.0 must still be recreated, as the changelog of 0.2.0 says.
+from 0.1.0 later got the same fix for `date` and `timestamp` (`TestOldLiteralsOfViewsChecksAndDefaultsIgnoreDateStyle`). One with a `timestamptz` must still be recreated: nothing records its zone.
 
 **Cost.** No format changes, so `pg_get_indexdef` and a dump show the old text. As with a new index, a query must spell the date in ISO form to use the index.
 

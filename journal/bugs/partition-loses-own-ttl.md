@@ -14,5 +14,8 @@ and only at a change of the parent.
 
 **Test.** `TestOwnTTLAndExemptionOutlastAnEqualTTLOfTheParent`.
 
-**Remaining.** Cluster version 5 cannot store the field, so the fix waits for `finalize`. A dump does not have it either: a partition that equals its parent
-when the dump is taken follows that parent after the load.
+**Dumps.** The first fix only documented that a dump lacks the field, so a partition that then equalled its parent followed that after the load, and lost rows.
+Such a partition now gets the parameter `ttl_override = on`, which `ATTACH PARTITION` moves into the field (`TestDumpKeepsAnOverrideThatEqualsTheParent`).
+Another spelling of the same interval would need no parameter, but cannot express an exemption from a parent without a `ttl`.
+
+**Remaining.** Cluster version 5 cannot store the field, so the fix waits for `finalize`.

@@ -8,6 +8,6 @@
 
 **Fix.** The defaults of domains count too. A change of a domain narrows the sequence's limit, as a change of a table does. Otherwise a lost `DROP DEFAULT` would let values repeat.
 
-**What remains.** A default that names its sequence as `text`, which records no dependency. A node of 0.4.0 still allows such a domain's sequence the wide distance, so values can repeat if it reserves over 2^26 of them in lost entries.
+**What remains.** A default that names its sequence as `text` was [fixed later](sequence-skip-exceeds-column.md). A node of 0.4.0 still allows such a domain's sequence the wide distance, so values can repeat if it reserves over 2^26 of them in lost entries.
 
 **Tests.** `TestS21RecoveryKeepsASequenceWithinTheRangeOfItsDomain`, and the case `in_domain` of `TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips`.

@@ -11,7 +11,7 @@ Inserts into a `numeric(10)` column failed with `22003`.
 
 **Cost.** While a region is unreachable, such a sequence can move by 2^26 instead of 2^48.
 
-**What remains.** 2^26 has eight digits, so a narrower `lpad` still truncates. A shorter distance would make `nextval` fail much sooner during a cut. A cast to `integer` in the default of a `bigint` column,
+**What remains.** A narrower `lpad` was [fixed later](sequence-skip-exceeds-column.md). A cast to `integer` in the default of a `bigint` column,
 and a function that calls `nextval`, still get 2^48 and then `22003`. A limit that 0.4.0 has confirmed can allow the wide distance, so values can repeat if over 2^26 of them are reserved in lost entries.
 
-**Tests.** `TestS21RecoveryKeepsASequenceWithinAPaddedTextAndADecimalColumn`, and the expected failure `TestShortPaddedSequenceStillGivesRepeatedValues`.
+**Tests.** `TestS21RecoveryKeepsASequenceWithinAPaddedTextAndADecimalColumn`.
