@@ -13,7 +13,8 @@ import (
 )
 
 // waitForExport lets the targets of moves survive a second loss of the region before the old copies are deleted. It
-// gives up after much longer than fillDuration, which fails the recovery unless the region enforces no loss (X6).
+// gives up after much longer than fillDuration, which fails the recovery. A region that enforces no loss continues if the
+// nodes for those copies are down (X6).
 func (s *Service) waitForExport(
 	ctx context.Context, plan *RegionPlan, moves map[clusterid.GroupID]topology.Move, fillDuration time.Duration,
 ) error {
@@ -32,7 +33,8 @@ func (s *Service) waitForExport(
 		case len(pending) == 0:
 			return nil
 		case time.Now().Before(deadline):
-		case view.GetExportPolicy(plan.Region).EnforcedLosses == 0:
+		case view.GetExportPolicy(plan.Region).EnforcedLosses == 0 &&
+			!slices.ContainsFunc(pending, func(id clusterid.GroupID) bool { return nodes.canExport(view.Groups[id]) }):
 			plan.HasUnexportedRows = true
 			return nil
 		default:
@@ -57,4 +59,10 @@ func (nodes nodeStates) isExported(view *topology.Topology, group *topology.Grou
 	requiredCount := min(max(view.GetExportPolicy(group.Partition.Home).EnforcedLosses, 1), len(listedRegions))
 	return requiredCount == 0 ||
 		len(syncedRegions) >= requiredCount && nodes.findReplay(group, nodes.findWitnessedClosed(group.ID)).Kind != NoSource
+}
+
+// canExport reports whether nodes has a witness of group, and a standby or a read replica.
+func (nodes nodeStates) canExport(group *topology.Group) bool {
+	isListed := func(node clusterid.NodeID) bool { return nodes.findNode(node) != nil }
+	return slices.ContainsFunc(group.Witnesses, isListed) && slices.ContainsFunc(slices.Concat(group.Standbys, group.ReadReplicas), isListed)
 }

@@ -9,3 +9,7 @@ that the first copy had.
 otherwise stay unavailable for the sake of one replica.
 
 **Test.** `TestS20RowsSurviveASecondLossJustAfterTheRecovery`.
+
+**A region that enforces no loss,** such as the primary of two, still continued with that warning. A model stopped the export for over 30 s in virtual time, while the other region's nodes answered,
+and the second loss took all 100 rows. Such a recovery now fails and keeps the old copies, unless the new witnesses, or the new standbys and read replicas, are all down.
+So a stalled export keeps the region unavailable until it resumes, or until the operator stops those nodes. `TestS20OldCopiesOutlastAStalledExportOfARegionThatEnforcesNoLoss`.
