@@ -27,7 +27,7 @@ var localityMutations = []mutation{
 	{"recovery", "TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips", "sql/table/sequence_limit.go",
 		"skipped.containsRange(current.getLimit())", "true"},
 	{"recovery", "TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips", "sql/table/sequence_limit.go",
-		"old.isNarrow == rule.isNarrow && ", ""},
+		"old.sequenceUse == rule.sequenceUse && ", ""},
 	{integrationPackage, "TestS23ConcurrentExplicitKey", "sql/table/serial_run.go",
 		"kv.ReadOptions{SeeStatementWrites: true,", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true,"},
 	{integrationPackage, "TestS23IncompleteRecordMissesNoKey", "sql/table/serial.go", "r.isIncomplete || ", ""},
