@@ -9,8 +9,9 @@ Found by a model testing SQL. `CASE WHEN quantity <> 0 THEN unit_price END` divi
 A view with computed columns on the nullable side of an outer join stays unmerged, but returns the inputs of each strict column, which the outer query computes
 where it needs it. Other columns must be computed below the join, as in PostgreSQL. A comparison of a strict expression now also reduces an outer join to an inner one, as that of the column did.
 
-**Left as it is.** A view is still not merged if a column has over 32 operations, which bounds the growth of expressions, or under grouping sets.
-Those can still raise the error of a guarded column.
+A later test reproduced the error for a column of over 32 operations. That limit keeps nested views from multiplying an expression, so a query in which nothing is merged yet may have 512.
+
+**Left as it is.** A view is still not merged above those limits, or under grouping sets. Those can still raise the error of a guarded column.
 
 **Test.** `ddl/testdata/portable/merged_queries.sql`.
 

@@ -6,12 +6,19 @@ import (
 	"regionsql/internal/sql/exec"
 )
 
+// maxMergedNodes replaces maxRepeatedNodes for the columns of an innermost query, which no merge has multiplied yet.
+const maxMergedNodes = 512
+
 // embedQuery returns q as a FROM item. A simple query is merged into the graph that contains it,
 // and its columns stand for their expressions, unless an outer join has to make those NULL.
 func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph, []column) {
+	maxNodeCount := maxMergedNodes
+	if q.hasMergedQuery {
+		maxNodeCount = maxRepeatedNodes
+	}
 	needsOwnSlot := func(output column) bool {
 		reference, isReference := output.value.(*exec.ColumnRef)
-		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
+		return exceedsNodeCount(output.value, maxNodeCount) || isNullable && (!isReference || reference.Slot < q.firstSlot)
 	}
 	outputs := s.inlineOutputProjections(q)
 	canSubstitute := !slices.ContainsFunc(outputs, needsOwnSlot)

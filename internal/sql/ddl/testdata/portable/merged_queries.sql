@@ -134,3 +134,10 @@ SELECT n, CASE WHEN quantity <> 0 THEN doubled END FROM generate_series(1, 3) n 
 --> 1 | NULL
 --> 2 | 10
 --> 3 | NULL
+
+-- So is a large column of a view.
+CREATE VIEW large_shares AS SELECT id, quantity, 10 / quantity + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id AS share FROM parts
+--> CREATE VIEW
+SELECT id, CASE WHEN quantity <> 0 THEN share END FROM large_shares ORDER BY id
+--> 1 | NULL
+--> 2 | 53
