@@ -132,7 +132,9 @@ func (s *Service) callNode(ctx context.Context, node *nodeState, outgoing reques
 	if err == nil {
 		result, err = decodeReply(payload)
 	}
-	if err == nil && result.Failure != "" {
+	if err == nil && result.Failure == host.ErrNoSpaceForReplay.Error() {
+		err = host.ErrNoSpaceForReplay
+	} else if err == nil && result.Failure != "" {
 		err = errors.New(result.Failure)
 	}
 	if err != nil && ctx.Err() != nil {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -54,11 +55,17 @@ func (s *Service) fillReplacements(
 	tasks, ctx := errgroup.WithContext(ctx)
 	for group, source := range plan.Sources {
 		tasks.Go(func() error {
-			if err := slots[source.Node].Acquire(ctx, 1); err != nil {
+			fillWithSlots := func(slotCount int64) error {
+				if err := slots[source.Node].Acquire(ctx, slotCount); err != nil {
+					return err
+				}
+				defer slots[source.Node].Release(slotCount)
+				return s.fillReplacement(ctx, plan, moves[group], importer.findReplacedIndexes(source))
+			}
+			if err := fillWithSlots(1); !errors.Is(err, host.ErrNoSpaceForReplay) {
 				return err
 			}
-			defer slots[source.Node].Release(1)
-			return s.fillReplacement(ctx, plan, moves[group], importer.findReplacedIndexes(source))
+			return fillWithSlots(maxTransfersPerNode) // The copy may fit alone.
 		})
 	}
 	return tasks.Wait()

@@ -51,7 +51,7 @@ type Config struct {
 	MergeTopology  func(...topology.Record)
 	OnStorageError func(error)
 	// HasSpaceForRewrites, unless nil, pauses the rewriting of bulk transactions, and large captures of changes, while
-	// it returns false.
+	// it returns false. A Replay then fails.
 	HasSpaceForRewrites func() bool
 	// HasSpaceForStandbys, unless nil, pauses the standbys while it returns false.
 	HasSpaceForStandbys func() bool

@@ -14,6 +14,9 @@ import (
 // maxReplayVersionBytes is the size of the versions in memory from which a replay flushes.
 const maxReplayVersionBytes = 8 << 20
 
+// ErrNoSpaceForReplay ends a Replay whose copy would use more than half of the disk's reserve.
+var ErrNoSpaceForReplay = errors.New("the disk has no space for a temporary copy of a lost group")
+
 // ReplayOptions select the state that a Replay builds.
 type ReplayOptions struct {
 	Group clusterid.GroupID
@@ -36,6 +39,8 @@ type Replay struct {
 	store    *storage.TemporaryStore
 	exported *storage.Export
 	imported *storage.Import
+	// hasCopiedChunk is set after the first chunk, which is small enough for any disk.
+	hasCopiedChunk bool
 	// lastWriteAt is the highest result of regional.Machine.ReplayEntry.
 	lastWriteAt hlc.Timestamp
 }
@@ -73,7 +78,11 @@ func (r *Replay) CopyNextChunk() (isLoaded bool, _ error) {
 	}
 	if r.exported != nil {
 		chunk, err := r.exported.Next()
+		if err == nil && r.hasCopiedChunk {
+			err = r.checkDiskSpace()
+		}
 		if err == nil {
+			r.hasCopiedChunk = true
 			return false, r.imported.Write(chunk)
 		}
 		if err == io.EOF {
@@ -85,6 +94,13 @@ func (r *Replay) CopyNextChunk() (isLoaded bool, _ error) {
 		r.endCopy()
 	}
 	return true, r.loadCheckpoint()
+}
+
+func (r *Replay) checkDiskSpace() error {
+	if hasSpace := r.replica.host.HasSpaceForRewrites; hasSpace != nil && !hasSpace() {
+		return ErrNoSpaceForReplay
+	}
+	return nil
 }
 
 func (r *Replay) endCopy() {
@@ -167,6 +183,9 @@ func (r *Replay) ApplyEntry(data []byte) error {
 }
 
 func (r *Replay) flushVersions() error {
+	if err := r.checkDiskSpace(); err != nil {
+		return err
+	}
 	// In this order, every global commit through globalDecided is installed.
 	globalDecided := r.replica.host.globalDecided.Get()
 	r.replica.mutex.Lock()
@@ -177,7 +196,9 @@ func (r *Replay) flushVersions() error {
 	versions := r.replica.state.Versions
 	err := versions.Flush(mvcc.AlignFlushTimestamp(limit), nil)
 	for hasChunks := true; hasChunks && err == nil; {
-		hasChunks, err = versions.RewriteNextChunks()
+		if hasChunks, err = versions.RewriteNextChunks(); hasChunks && err == nil {
+			err = r.checkDiskSpace()
+		}
 	}
 	return err
 }
