@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/host"
@@ -61,6 +62,14 @@ func (c *cursor) isFull(pageBytes int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.byteCount >= pageBytes
+}
+
+// runRecovering fails the stream at the cursor's position after a panic.
+func (c *cursor) runRecovering(ctx context.Context) {
+	if err := invariant.RunRecovering(c.stream.host.Logger, "the cursor of a feed", func() error { c.run(ctx); return nil }); err != nil {
+		fetched, _ := c.getFetched()
+		c.addChanges(nil, fetched, err)
+	}
 }
 
 // run stays with one replica for as long as that advances.

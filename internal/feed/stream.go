@@ -178,7 +178,7 @@ func (s *Stream) getOrStartCursor(group clusterid.GroupID) *cursor {
 		ctx, cancel := context.WithCancel(context.Background())
 		started := &cursor{stream: s, group: group, cancel: cancel, fetched: s.position, drained: make(chan struct{}, 1)}
 		s.cursors[group] = started
-		s.goroutines.Go(func() { started.run(ctx) })
+		s.goroutines.Go(func() { started.runRecovering(ctx) })
 	}
 	return s.cursors[group]
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"golang.org/x/sync/errgroup"
+
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
@@ -35,6 +37,11 @@ type AttachedJob struct {
 	rowCount atomic.Int64
 	// startedAt precedes all batches.
 	startedAt hlc.Timestamp
+}
+
+// StartInGroup runs task on a goroutine of group, to which a panic is an error.
+func (j *AttachedJob) StartInGroup(group *errgroup.Group, task func() error) {
+	lease{registry: j.registry}.StartInGroup(group, task)
 }
 
 // RunAttached creates the job id with the result of define, in the same transaction, and calls run, which ends

@@ -24,7 +24,7 @@ const (
 // openNotifications reads and removes notificationEndFile.
 func (n *instance) openNotifications() (notify.Config, error) {
 	path := n.FS.PathJoin(n.DataDirectory, notificationEndFile)
-	config := notify.Config{Clock: n.Clock, SaveEnd: func(end hlc.Timestamp) {
+	config := notify.Config{Clock: n.Clock, Logger: n.Logger, SaveEnd: func(end hlc.Timestamp) {
 		data := appendChecksum(fmt.Append(nil, int64(end)))
 		if err := cmp.Or(replaceFile(n.FS, path, data), storage.SyncDirectory(n.FS, n.DataDirectory)); err != nil {
 			n.Logger.Warn("the next start will disconnect the sessions that listen on other nodes", "error", err)

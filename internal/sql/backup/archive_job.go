@@ -196,7 +196,7 @@ func (a *archiver) writeRound(ctx context.Context) {
 	for _, stream := range a.chain.Streams {
 		if a.isDue(stream) {
 			period := &jobspb.StreamPeriod{ChainStart: a.chain.Start, Stream: stream, After: a.chain.Through, Through: through}
-			calls.Go(func() error {
+			a.job.StartInGroup(calls, func() error {
 				call := &jobspb.ArchiveCall{Task: &jobspb.ArchiveCall_WriteChanges{WriteChanges: period}}
 				return a.job.CallWorker(callContext, clusterid.RegionID(stream.Home), int(stream.Shard)*nodesPerShard, call)
 			})

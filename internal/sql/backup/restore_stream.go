@@ -96,7 +96,7 @@ func (r *streamRestore) loadBatches(ctx context.Context) (rowCount int64, err er
 		r.homes = schema.SetMembership(r.homes, r.convertPartition(kvkey.GetPartition(next.prefix)).Home, true)
 		rowCount += int64(countRows(next, index))
 		r.maybeStartStripe(ctx, next, index)
-		tasks.Go(func() error { return r.commitBatch(ctx, next, index) })
+		r.job.StartInGroup(tasks, func() error { return r.commitBatch(ctx, next, index) })
 		err = context.Cause(ctx)
 	}
 	if taskErr := tasks.Wait(); err == io.EOF {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 )
 
@@ -78,15 +79,13 @@ func (h *Hold) Send(ctx context.Context, connection Connection, config DecoderCo
 	ctx, cancel := context.WithCancelCause(ctx)
 	var goroutines sync.WaitGroup
 	run := func(work func() error) {
-		err := work()
+		err := invariant.RunRecovering(h.node.Feeds.Logger, "the sender of a slot", work)
 		if cancel(err); context.Cause(ctx) != errClientDone {
 			connection.Terminate(context.Cause(ctx))
 		}
 	}
 	goroutines.Go(func() { run(func() error { return s.receiveMessages(readMessage) }) })
 	goroutines.Go(func() { run(func() error { return s.confirmPeriodically(ctx) }) })
-	defer goroutines.Wait()
-	defer run(func() error { return io.ErrClosedPipe }) // It has an effect only after a panic.
 	run(func() error { return s.sendChanges(ctx) })
 	goroutines.Wait()
 	finalCtx, cancelFinal := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)

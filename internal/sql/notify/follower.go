@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
@@ -63,10 +64,21 @@ type follower struct {
 
 func (f *follower) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		hadClosed := f.position.isClosed
-		if response, err := f.poll(ctx); err == nil {
-			f.applyResponse(ctx, response)
-		} else if ctx.Err() != nil || !f.handleFailure() {
+		hadClosed, isFollowed := f.position.isClosed, true
+		err := invariant.RunRecovering(f.hub.config.Logger, "the follower of notifications", func() error {
+			if response, err := f.poll(ctx); err == nil {
+				f.applyResponse(ctx, response)
+			} else {
+				isFollowed = ctx.Err() == nil && f.handleFailure()
+			}
+			return nil
+		})
+		if err != nil {
+			// The present listeners may have missed an entry, and no later one needs it.
+			now := f.hub.config.Clock.Now()
+			f.hub.failListeners(now, err)
+			f.position.after, f.failingSince = max(f.position.after, now), now
+		} else if !isFollowed {
 			return
 		}
 		if f.failingSince != 0 || hadClosed && f.position.isClosed {

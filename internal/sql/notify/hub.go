@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -49,7 +50,8 @@ const (
 type Config struct {
 	Clock     *hlc.Clock
 	Transport *transport.Transport
-	// ListPeers returns the other nodes of the cluster. It requires Transport.
+	Logger    *slog.Logger
+	// ListPeers returns the other nodes of the cluster. It requires Transport and Logger.
 	ListPeers func() []clusterid.NodeID
 	// PreviousEnd is what the node's previous process passed to SaveEnd, or zero if that process did not call it.
 	PreviousEnd hlc.Timestamp

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/hlc"
 	"regionsql/internal/transport"
@@ -56,6 +57,9 @@ func (h *Hub) handlePoll(call transport.Request) {
 		return
 	}
 	go func() {
+		var reply []byte // An empty one counts as a failed poll.
+		defer func() { call.Reply(reply) }()
+		defer invariant.RecoverPanic(h.config.Logger, "a poll of notifications", new(error))
 		response, changed := h.readOutbox(call.From, request)
 		if changed != nil {
 			select {
@@ -64,7 +68,7 @@ func (h *Hub) handlePoll(call transport.Request) {
 			}
 			response, _ = h.readOutbox(call.From, request)
 		}
-		call.Reply(codec.Append(nil, response))
+		reply = codec.Append(nil, response)
 	}()
 }
 

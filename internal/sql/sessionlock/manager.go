@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -103,7 +104,8 @@ func (m *Manager) isLocal(node clusterid.NodeID) bool {
 }
 
 func (m *Manager) callNode(ctx context.Context, node clusterid.NodeID, method transport.Method,
-	request, response codec.Message) error {
+	request, response codec.Message) (err error) {
+	defer invariant.RecoverPanic(m.config.Logger, "a request about session locks", &err)
 	ctx, cancel := context.WithTimeout(ctx, transport.MaxFailureDetectionTime)
 	defer cancel()
 	reply, err := m.config.Transport.Call(ctx, node, transport.Foreground, method, codec.Append(nil, request))
@@ -113,7 +115,9 @@ func (m *Manager) callNode(ctx context.Context, node clusterid.NodeID, method tr
 	return codec.Decode(reply, response)
 }
 
-func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) error {
+// runTransaction is a boundary. Each grant, renewal and revocation allows for a transaction that fails.
+func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) (err error) {
+	defer invariant.RecoverPanic(m.config.Logger, "a transaction of session locks", &err)
 	return kv.RunTransaction(ctx, m.config.Store.NewSession(), options, func(txn kv.Txn) error {
 		start := time.Now()
 		err := body(txn)

@@ -126,17 +126,17 @@ func (w *worker) copyTable(ctx context.Context, source *publisher, table *schema
 		return convertPublisherError(ctx, err)
 	}
 	return load.run(func() error {
-		return pipeText(ctx, receiveText, func(input io.Reader) error { return load.loadText(ctx, input) })
+		return w.pipeText(ctx, receiveText, func(input io.Reader) error { return load.loadText(ctx, input) })
 	})
 }
 
 // pipeText calls consume with what a concurrent call of produce writes. An error of consume cancels that call.
-func pipeText(ctx context.Context, produce func(context.Context, io.Writer) error, consume func(io.Reader) error) error {
+func (w *worker) pipeText(ctx context.Context, produce func(context.Context, io.Writer) error, consume func(io.Reader) error) error {
 	reader, writer := io.Pipe()
 	var producer sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	producer.Go(func() { writer.CloseWithError(produce(ctx, writer)) })
+	producer.Go(func() { writer.CloseWithError(w.runRecovering(func() error { return produce(ctx, writer) })) })
 	err := consume(reader)
 	if err != nil {
 		cancel()

@@ -211,7 +211,7 @@ func (w *worker) writeStagedText(ctx context.Context, staged staging, output io.
 // loadStagedText loads the rest of l.staged.
 func (l *tableLoad) loadStagedText(ctx context.Context) error {
 	staged := l.staged
-	return pipeText(ctx, func(ctx context.Context, output io.Writer) error { return l.writeStagedText(ctx, staged, output) },
+	return l.pipeText(ctx, func(ctx context.Context, output io.Writer) error { return l.writeStagedText(ctx, staged, output) },
 		func(input io.Reader) error { return l.loadRows(ctx, input) })
 }
 

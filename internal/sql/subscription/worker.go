@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
@@ -50,6 +51,11 @@ func (w *worker) updateStatus(update func(*Status)) Status {
 	return w.service.updateStatus(w.subscription.OID, update)
 }
 
+// runRecovering is the boundary of the worker's other goroutines.
+func (w *worker) runRecovering(work func() error) error {
+	return invariant.RunRecovering(w.service.Host.Logger, "a subscription", work)
+}
+
 // run returns only with an error.
 func (w *worker) run(parent context.Context) (err error) {
 	if err := w.service.checkCluster(w.subscription); err != nil {
@@ -59,7 +65,7 @@ func (w *worker) run(parent context.Context) (err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer watcher.Wait()
 	defer cancel(nil)
-	watcher.Go(func() { cancel(w.waitForChange(ctx)) })
+	watcher.Go(func() { cancel(w.runRecovering(func() error { return w.waitForChange(ctx) })) })
 
 	parameters := maps.Clone(textSettings)
 	maps.Copy(parameters, map[string]string{
@@ -178,7 +184,7 @@ func (w *worker) stream(ctx context.Context, limit pglogrepl.LSN) error {
 	defer reader.Wait()
 	defer stopReceiving(nil)
 	start := w.progress.position
-	reader.Go(func() { stopReceiving(r.run(receiving, start)) })
+	reader.Go(func() { stopReceiving(w.runRecovering(func() error { return r.run(receiving, start) })) })
 	for {
 		select {
 		case <-receiving.Done():
