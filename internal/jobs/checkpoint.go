@@ -2,8 +2,12 @@ package jobs
 
 import (
 	"context"
+	"crypto/cipher"
 	"encoding/binary"
+	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +17,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvrow"
 )
 
 // A job commits one checkpoint per home and interval, whatever the number of its workers. The interval grows with the
@@ -34,7 +39,10 @@ type task struct {
 type homeProgress struct {
 	home clusterid.RegionID
 	// startedAt precedes the batches of this Execution.
-	startedAt hlc.Timestamp
+	startedAt           hlc.Timestamp
+	hasUnreplicatedRows bool
+	// sealer belongs to getOrCreateCipher.
+	sealer atomic.Pointer[cipher.AEAD]
 
 	// mutex guards the following fields and those of each task.
 	mutex  sync.Mutex
@@ -97,8 +105,9 @@ func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, newOutpu
 }
 
 // trackHome returns the progress in home, which is saved until ctx ends.
-func (e *Execution) trackHome(ctx context.Context, home clusterid.RegionID) *homeProgress {
+func (e *Execution) trackHome(ctx context.Context, home clusterid.RegionID, passes []Pass) *homeProgress {
 	p := &homeProgress{home: home, startedAt: e.registry.readClock(), tasks: map[*task]bool{}, totals: new(jobspb.Totals)}
+	p.hasUnreplicatedRows = hasUnreplicatedSpan(passes, home)
 	e.homes = append(e.homes, p)
 	e.background.Go(func() {
 		for interval := minCheckpointInterval; ctxtime.Sleep(ctx, interval) == nil; {
@@ -127,17 +136,25 @@ func (r *Registry) readClock() hlc.Timestamp {
 func (p *homeProgress) requireExport(txn kv.Txn) { txn.RequireExport(p.home, p.startedAt) }
 
 func (l lease) saveCheckpoint(ctx context.Context, p *homeProgress, checkpoint *jobspb.Checkpoint, newOutputs ...[]byte) error {
+	checkpointRow, err := l.encodeProgress(ctx, p, checkpoint)
+	var outputRow kvrow.Row
+	if err == nil && len(newOutputs) > 0 {
+		outputRow, err = l.encodeProgress(ctx, p, &jobspb.Outputs{Outputs: newOutputs})
+	}
+	if err != nil {
+		return err
+	}
 	outputKey := binary.BigEndian.AppendUint64(getOutputPrefix(l.record.Id, p.home), uint64(p.savedOutputCount))
-	err := l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+	err = l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		if l.record.Snapshot == 0 { // A job with a snapshot writes no rows.
 			p.requireExport(txn)
 		}
-		if len(newOutputs) > 0 {
-			if err := putMessage(txn, outputKey, &jobspb.Outputs{Outputs: newOutputs}); err != nil {
+		if outputRow != nil {
+			if err := txn.Put(outputKey, outputRow, kvrow.AllColumns); err != nil {
 				return err
 			}
 		}
-		return putMessage(txn, getCheckpointKey(l.record.Id, p.home), checkpoint)
+		return txn.Put(getCheckpointKey(l.record.Id, p.home), checkpointRow, kvrow.AllColumns)
 	})
 	if err == nil {
 		p.update(func() { p.savedOutputCount += len(newOutputs) })
@@ -145,17 +162,31 @@ func (l lease) saveCheckpoint(ctx context.Context, p *homeProgress, checkpoint *
 	return err
 }
 
-// loadCheckpoint returns nil if the job has saved none for home.
-func (l lease) loadCheckpoint(ctx context.Context, home clusterid.RegionID) (checkpoint *jobspb.Checkpoint, outputs [][]byte, err error) {
-	var rows []*jobspb.Outputs
-	err = l.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
-		if checkpoint, err = getMessage[jobspb.Checkpoint](ctx, txn, getCheckpointKey(l.record.Id, home), kv.NoLock); err == nil {
-			rows, _, err = scanMessages[jobspb.Outputs](ctx, txn, getOutputPrefix(l.record.Id, home))
+// loadCheckpoint returns nil if the job has saved none for p.home. It deletes one that can no longer be decrypted.
+func (l lease) loadCheckpoint(ctx context.Context, p *homeProgress) (checkpoint *jobspb.Checkpoint, outputs [][]byte, err error) {
+	var checkpointRow kvrow.Row
+	var outputRows []kvrow.Row
+	var outputKeys [][]byte
+	checkpointKey := getCheckpointKey(l.record.Id, p.home)
+	err = l.RunTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
+		row, err := getRow(ctx, txn, checkpointKey, kv.ReadOptions{Columns: kvrow.AllColumns})
+		if checkpointRow = slices.Clone(row); err == nil {
+			outputRows, outputKeys, err = scanRows(ctx, txn, getOutputPrefix(l.record.Id, p.home))
 		}
 		return err
 	})
-	for _, row := range rows {
-		outputs = append(outputs, row.Outputs...)
+	if err == nil {
+		checkpoint, err = decodeProgress[jobspb.Checkpoint](ctx, l, p, checkpointRow)
+	}
+	for i := 0; i < len(outputRows) && err == nil; i++ {
+		var decoded *jobspb.Outputs
+		decoded, err = decodeProgress[jobspb.Outputs](ctx, l, p, outputRows[i])
+		outputs = append(outputs, decoded.GetOutputs()...)
+	}
+	if errors.Is(err, errProgressKeyLost) {
+		return nil, nil, l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+			return deleteKeys(txn, append(outputKeys, checkpointKey))
+		})
 	}
 	return checkpoint, outputs, err
 }

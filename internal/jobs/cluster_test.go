@@ -206,6 +206,33 @@ func TestOnlyTheClientGetsValuesOfUnreplicatedRowsInAnError(t *testing.T) {
 	})
 }
 
+func TestCheckpointTakesNoUnreplicatedKeyToAnotherRegion(t *testing.T) {
+	const batchCount, maxRepeatedCount = 26, 16
+	runOnSlowCluster(t, servertest.Options{NodesPerRegion: 1}, 0, func(t *testing.T, c *slowCluster) {
+		client := c.Connect(3)
+		servertest.Execute(t, client, `CREATE TABLE patients (name text PRIMARY KEY, code int)
+			WITH (home_region = 'eu-west', read_replicas = 0)`)
+		servertest.Execute(t, client, "INSERT INTO patients SELECT 'private-name-' || n, n FROM generate_series(1, $1::int) n", batchCount*batchRowCount)
+		outcome, observer := startStatement(client, "CREATE UNIQUE INDEX ON patients (code)"), c.Connect(2)
+		c.waitForJob(observer, time.Minute, fmt.Sprintf("row_count >= %d AND percent_done BETWEEN 50 AND 99", 18*batchRowCount))
+		id, countBefore := servertest.QueryValue[int64](t, observer, "SELECT job_id "+selectJob), c.countBatches()
+		servertest.Execute(t, observer, "SELECT regionsql.pause_job($1)", id)
+		time.Sleep(10 * time.Second)
+		for _, node := range []clusterid.NodeID{1, 2} {
+			if path := c.FindOnDisk(t, node, []byte("private-name-")); path != "" {
+				t.Errorf("%s of node %d has a key of the table", path, node)
+			}
+		}
+		servertest.Execute(t, observer, "SELECT regionsql.resume_job($1)", id)
+		expectCode(t, outcome, "")
+		if count := c.countBatches() - countBefore; count == 0 || count > maxRepeatedCount {
+			t.Errorf("%d batches followed the checkpoint, expected 1 to %d", count, maxRepeatedCount)
+		}
+		servertest.Execute(t, client, "INSERT INTO patients SELECT 'other-' || name, code FROM patients ON CONFLICT (code) DO NOTHING")
+		servertest.WaitUntilTrue(t, client, 0, "SELECT count(*) = $1 FROM patients", batchCount*batchRowCount)
+	})
+}
+
 func TestOnlyOwnersAndSuperusersManageAJob(t *testing.T) {
 	runOnSlowCluster(t, oneRegion, 4, func(t *testing.T, c *slowCluster) {
 		client, owner, other := c.Connect(1), c.Connect(2), c.Connect(3)

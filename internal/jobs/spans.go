@@ -44,7 +44,7 @@ func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters 
 		for _, span := range pass.Spans {
 			home := kvkey.GetPartition(span.Start).Home
 			if !slices.ContainsFunc(e.homes, func(p *homeProgress) bool { return p.home == home }) {
-				progress := e.trackHome(ctx, home)
+				progress := e.trackHome(ctx, home, passes)
 				e.StartInGroup(homes, func() error { return e.processHome(homeContext, progress, passes) })
 			}
 		}
@@ -54,7 +54,7 @@ func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters 
 }
 
 func (e *Execution) processHome(ctx context.Context, p *homeProgress, passes []Pass) error {
-	checkpoint, outputs, err := e.loadCheckpoint(ctx, p.home)
+	checkpoint, outputs, err := e.loadCheckpoint(ctx, p)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -27,12 +28,16 @@ const (
 	endedIndex
 	// A key of outputIndex ends with a home and the number of its earlier outputs.
 	outputIndex
+	// progressKeyIndex has one row, without an ID, in the unreplicated partition of each region (sealing.go).
+	progressKeyIndex
 )
 
 const (
 	messageColumn kvrow.ColumnID = 1
 	// epochColumn repeats jobspb.Record.Epoch, so that its readers conflict with no other change of the record.
 	epochColumn kvrow.ColumnID = 2
+	// sealedColumn has the encrypted message, if messageColumn omits its keys. It is written from cluster version 6 on.
+	sealedColumn kvrow.ColumnID = 3
 )
 
 func getIndexPrefix(index uint32) []byte {
@@ -99,23 +104,32 @@ func getMessage[M any, P messagePointer[M]](ctx context.Context, txn kv.Txn, key
 	return decodeRow[M, P](row)
 }
 
-// scanMessages returns the messages under prefix, and their keys.
-func scanMessages[M any, P messagePointer[M]](
-	ctx context.Context, txn kv.Txn, prefix []byte,
-) (messages []P, keys [][]byte, err error) {
+// scanRows returns the rows under prefix, and their keys.
+func scanRows(ctx context.Context, txn kv.Txn, prefix []byte) (rows []kvrow.Row, keys [][]byte, err error) {
 	for scans := []kv.Scan{{Span: kvkey.PrefixSpan(prefix)}}; !scans[0].Done; {
 		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kvrow.AllColumns}); err != nil {
 			return nil, nil, err
 		}
 		for _, pair := range scans[0].Pairs {
-			message, err := decodeRow[M, P](pair.Row)
-			if err != nil {
-				return nil, nil, err
-			}
-			messages, keys = append(messages, message), append(keys, pair.Key)
+			rows, keys = append(rows, slices.Clone(pair.Row)), append(keys, slices.Clone(pair.Key))
 		}
 	}
-	return messages, keys, nil
+	return rows, keys, nil
+}
+
+// scanMessages is scanRows with decodeRow.
+func scanMessages[M any, P messagePointer[M]](
+	ctx context.Context, txn kv.Txn, prefix []byte,
+) (messages []P, keys [][]byte, err error) {
+	rows, keys, err := scanRows(ctx, txn, prefix)
+	for _, row := range rows {
+		message, err := decodeRow[M, P](row)
+		if err != nil {
+			return nil, nil, err
+		}
+		messages = append(messages, message)
+	}
+	return messages, keys, err
 }
 
 // getActiveRecord returns nil unless the job id exists and has not ended.

@@ -40,7 +40,8 @@ const (
 	TopologyKeyspace uint32 = 1
 	// SchemaKeyspace holds descriptors and roles in LeasedGlobal, and sequences in UnleasedGlobal.
 	SchemaKeyspace uint32 = 2
-	// JobKeyspace, in UnleasedGlobal, holds the records and checkpoints of jobs.
+	// JobKeyspace, in UnleasedGlobal, holds the records and checkpoints of jobs. In an unreplicated partition it holds
+	// the key that encrypts the checkpoints.
 	JobKeyspace uint32 = 3
 	// FeedKeyspace, in UnleasedGlobal, holds the change feeds.
 	FeedKeyspace      uint32 = 4
