@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,6 +17,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
 
@@ -35,8 +37,12 @@ type Usage struct {
 	InvalidReason             string
 	// ArchivedThrough is the confirmed timestamp of an archive, and zero for a replication slot.
 	ArchivedThrough hlc.Timestamp `json:"-"`
+	// HasDiskSpace is set if the node's disk is above its reserve.
+	HasDiskSpace bool `json:",omitzero" version:"6"`
 	// lacksSpace is set if the node's disk cannot take the feed's next changes.
 	lacksSpace bool
+	// isWithinOwnQuota is set if the feed would not exceed QuotaBytes on a disk with space.
+	isWithinOwnQuota bool
 }
 
 // NeedsAlert reports whether the feed has used half of its quota.
@@ -69,8 +75,9 @@ func (s *Service) enforceQuotas(ctx context.Context) error {
 		s.Host.SetSecondaryIndexes(nil)
 		return nil
 	}
+	isDiscarded := sync.OnceValue(func() bool { return s.tryDiscardChanges(ctx) })
 	for i, usage := range usages {
-		if usage.RetainedBytes <= usage.QuotaBytes && !usage.lacksSpace {
+		if usage.RetainedBytes <= usage.QuotaBytes && !usage.lacksSpace || usage.isWithinOwnQuota && isDiscarded() {
 			continue
 		}
 		reason := fmt.Sprintf("node %d retained %s of changes, more than the quota of %s",
@@ -133,13 +140,31 @@ func (s *Service) measureUsage(measured *Feed) Usage {
 	if len(measured.Slot) == 0 {
 		usage.ArchivedThrough = measured.Confirmed
 	}
-	if !s.HasDiskSpace() {
-		usage.QuotaBytes = min(usage.QuotaBytes, diskBytes/fullDiskQuotaDivisor)
-	}
 	if measured.InvalidReason == "" {
 		usage.RetainedBytes, usage.lacksSpace = s.Host.CountRetainedBytes(measured.Confirmed, changelog.NewHomeSet(measured.Homes))
 	}
+	hasDiskSpace := s.HasDiskSpace()
+	usage.HasDiskSpace, usage.isWithinOwnQuota = hasDiskSpace && !usage.lacksSpace, usage.RetainedBytes <= usage.QuotaBytes
+	if !hasDiskSpace {
+		usage.QuotaBytes = min(usage.QuotaBytes, diskBytes/fullDiskQuotaDivisor)
+	}
 	return usage
+}
+
+// tryDiscardChanges frees this node's disk if other voters with space can serve all feeds. Each node publishes its usages
+// before it asks, so two full ones never rely on each other.
+func (s *Service) tryDiscardChanges(ctx context.Context) (isDiscarded bool) {
+	hasDiskSpace := map[clusterid.NodeID]bool{}
+	return s.Host.TryDiscardChanges(ctx, func(id clusterid.NodeID) bool {
+		node := s.Host.GetTopology().Nodes[id]
+		if _, isKnown := hasDiskSpace[id]; !isKnown && node != nil {
+			var usages []Usage
+			reply := s.Host.PollNodes(ctx, []*topology.Node{node}, protocol.MethodListFeedUsages, nil)[id]
+			hasDiskSpace[id] = json.Unmarshal(reply, &usages) == nil && len(usages) > 0 &&
+				!slices.ContainsFunc(usages, func(usage Usage) bool { return !usage.HasDiskSpace })
+		}
+		return hasDiskSpace[id]
+	})
 }
 
 // Invalidate releases all changes of observed, unless it has been confirmed or dropped since.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionsql/internal/base/codec"
@@ -79,6 +80,9 @@ type Log struct {
 	generation uint64
 	// lacksSpace is set if the last Update captured nothing because of Step.HasDiskSpace.
 	lacksSpace bool
+
+	// isDiscardRequested is set from RequestDiscard until the next Update.
+	isDiscardRequested atomic.Bool
 }
 
 // NewLog returns the unloaded log in store.
@@ -132,7 +136,7 @@ type Step struct {
 
 // Update captures and trims changes. It returns the timestamp beyond which source must not flush (S33).
 func (l *Log) Update(source Source, step Step) (flushLimit hlc.Timestamp, err error) {
-	flushed := source.GetFlushed()
+	flushed, discards := source.GetFlushed(), l.isDiscardRequested.Swap(false)
 	switch {
 	case step.DemandKnownThrough < flushed:
 		return flushed, nil // The stored changes may be those of a feed that the node does not know yet.
@@ -142,6 +146,8 @@ func (l *Log) Update(source Source, step Step) (flushLimit hlc.Timestamp, err er
 	batch, next := l.store.NewBatch(), l.state
 	if start := max(flushed, step.Confirmed); !l.isActive {
 		next = state{RetainedAfter: start, Captured: Position{Timestamp: start}}
+	} else if discards {
+		next.trimThrough(max(step.Confirmed, step.Through), batch)
 	} else if next.Captured.GetResolved() < step.Confirmed || step.Confirmed.Sub(next.RetainedAfter) >= trimInterval {
 		next.trimThrough(step.Confirmed, batch)
 	}
@@ -192,6 +198,16 @@ func (l *Log) commit(batch *storage.Batch, next state, confirmed hlc.Timestamp) 
 	}
 	l.publish(next, true)
 	return nil
+}
+
+// RequestDiscard makes the next Update drop all changes so far, confirmed or not. Their readers get ErrTrimmed.
+func (l *Log) RequestDiscard() { l.isDiscardRequested.Store(true) }
+
+// GetUnconfirmedStart returns the timestamp above which feeds need the changes. hasChanges is false if there are none to discard.
+func (l *Log) GetUnconfirmedStart() (confirmed hlc.Timestamp, hasChanges bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.confirmed, l.isActive && (l.lacksSpace || l.LastChange > max(l.confirmed, l.RetainedAfter))
 }
 
 // LacksSpace reports whether the log, and with it the flush, waits for disk space or for the end of its feeds.
@@ -257,7 +273,8 @@ func (l *Log) RetainsChanges(newest hlc.Timestamp) bool {
 	if !l.isActive {
 		return l.RetainedAfter < newest
 	}
-	return l.LastChange > l.confirmed || l.Captured.GetResolved() < newest
+	// Other replicas have the changes that this one has discarded.
+	return max(l.LastChange, l.RetainedAfter) > l.confirmed || l.Captured.GetResolved() < newest
 }
 
 // CountBytesAfter returns the size of the blocks that have a change above timestamp.

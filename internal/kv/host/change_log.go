@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/changelog"
 	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
 
@@ -105,6 +106,38 @@ func (h *Host) CountRetainedBytes(confirmed hlc.Timestamp, homes changelog.HomeS
 		}
 	}
 	return byteCount, lacksSpace
+}
+
+// TryDiscardChanges frees this node's change logs, unless that would leave some unconfirmed changes with less than a
+// majority of their group's voters. It counts only the nodes that isCounted accepts.
+func (h *Host) TryDiscardChanges(ctx context.Context, isCounted func(clusterid.NodeID) bool) (isDiscarded bool) {
+	var logs []*changelog.Log
+	for id, r := range h.getReplicas() {
+		confirmed, hasChanges := r.changes.GetUnconfirmedStart()
+		if !hasChanges {
+			continue
+		}
+		request := &changelog.ReadRequest{Group: id, After: changelog.Position{Timestamp: confirmed}}
+		group := h.GetTopology().Groups[id]
+		if group == nil || !group.HasQuorum(func(voter clusterid.NodeID) bool {
+			return voter != h.Node && isCounted(voter) && h.canServeChanges(ctx, voter, request)
+		}) {
+			return false
+		}
+		logs = append(logs, r.changes)
+	}
+	for _, log := range logs {
+		log.RequestDiscard()
+	}
+	return true
+}
+
+func (h *Host) canServeChanges(ctx context.Context, node clusterid.NodeID, request *changelog.ReadRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, MaxChangeWait+pollTimeout)
+	defer cancel()
+	var response changelog.ReadResponse
+	reply, err := h.Transport.Call(ctx, node, transport.Bulk, protocol.MethodReadChanges, codec.Append(nil, request))
+	return err == nil && codec.Decode(reply, &response) == nil && response.Next.Compare(request.After) > 0
 }
 
 // RetainsChanges reports whether a feed may have yet to confirm a change of group, which must then not retire (S33).
