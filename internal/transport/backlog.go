@@ -25,10 +25,13 @@ func (t *Transport) ProbeBacklog(node clusterid.NodeID, report func(time.Duratio
 	})
 }
 
+// NoteBacklog keeps this node's own queue from marking it as slow until the next tick.
+func (t *Transport) NoteBacklog() { t.latency.sendsBacklog.Store(true) }
+
 // ProbeQueueDelay calls report with how much longer than the round-trip time a probe of node took, unless that
 // fails. report must not block. It is for a sender that raises its rate until a queue forms.
 func (t *Transport) ProbeQueueDelay(node clusterid.NodeID, report func(time.Duration)) {
-	t.latency.sendsBacklog.Store(true)
+	t.NoteBacklog()
 	sentAt, roundTrip := time.Now(), t.RoundTrip(node)
 	t.Start(node, Control, methodProbe, nil, func(_ []byte, err error) {
 		if err == nil {

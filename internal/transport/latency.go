@@ -50,7 +50,7 @@ type latencyMonitor struct {
 	neighbours [NeighbourCount]neighbour
 	// slowLatency is the highest latency since this node became slow, or zero if it is not slow.
 	slowLatency atomic.Int64
-	// sendsBacklog is set by ProbeQueueDelay until the next tick. Such a node's latency is that of its own queue.
+	// sendsBacklog is set by NoteBacklog until the next tick. Such a node's latency is that of its own queue.
 	sendsBacklog atomic.Bool
 
 	// These belong to the heartbeat goroutine.

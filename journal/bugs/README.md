@@ -564,3 +564,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A healthy cluster counted progress as unavailability](progress-counted-as-unavailability.md) | Scans, large replies and planned transfers give evidence of progress |
 | [A slow node took its leadership back](slow-node-takes-leadership-back.md) | The leader compares its voters; slowness is found sooner |
 | [Functions and views ignored `unavailable_timeout`](internal-transactions-ignore-timeout.md) | The session's context carries it |
+| [A bulk write of global rows stopped reads everywhere](global-bulk-write-stops-reads.md) | Its rate follows the lag of all nodes |
+| [A leader ignored a follower's smaller memory limit](leader-ignores-smaller-follower.md) | The follower reports its share |
+| [One full disk invalidated a slot](full-disk-invalidates-slot.md) | The node discards only its own copy |
+| [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
+| [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |

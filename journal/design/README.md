@@ -60,6 +60,7 @@
 | [What a restart and a cut cost the other nodes](planned-restarts-and-cuts.md) | Follower leases and sequences at a restart; waiting without polling |
 | [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
 | [Node-to-node transport](transport.md) | The cost of a call between nodes |
+| [Pacing bulk writes of global rows](bulk-pacing.md) | A rate that follows the acknowledgements of all nodes |
 | [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
 | [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
 | [Failed links and dead connections](relays.md) | Routing through a third node |

@@ -15,4 +15,4 @@ no path can forget a release.
 **Wrong guess.** A test first expected each follower to stay within the budget. A follower flushes at another tick than its leader, so after a burst it has the old
 versions and the new ones: 6.2 MB where the budget was 5 MB. It does not keep the requests, so its heap is no larger than the leader's.
 
-**Limits.** A leader sees only its own node, so a follower with a lower limit is not protected. The locks that a commit itself takes are counted but not refused.
+**Limits.** A follower with a lower limit [reports its share](../bugs/leader-ignores-smaller-follower.md). The locks that a commit itself takes are counted but not refused.

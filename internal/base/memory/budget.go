@@ -31,6 +31,9 @@ func NewBudget(limitBytes int64, percent, minShareBytes int) *Budget {
 // GetTotalBytes returns the size of the budget.
 func (b *Budget) GetTotalBytes() int { return int(b.totalBytes) }
 
+// IsHalfUsed reports whether the consumers have at least half of the budget.
+func (b *Budget) IsHalfUsed() bool { return b.usedBytes.Load() >= b.totalBytes/2 }
+
 // GetShare returns the limit of a consumer that has heldBytes of the accounted memory.
 func (b *Budget) GetShare(heldBytes int) int {
 	if b == nil {

@@ -172,13 +172,14 @@ func (m *Machine) TakeWriteTimestamp(floor hlc.Timestamp) hlc.Timestamp {
 
 // CompleteEntry precedes TakeEntry on a leader with a lease. It adds the commands that are due, and closes
 // leadTime ahead of now: every healthy region applies the entry before its clocks get that far. physical
-// is the node's own clock, which unlike now no message has advanced.
-func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) {
+// is the node's own clock, which unlike now no message has advanced. It returns the entry's closed timestamp.
+func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) hlc.Timestamp {
 	m.advanceFrontiers(now)
 	closed := max(m.leadership.lastTimestamp+1, now.Timestamp.Add(leadTime))
 	m.resumeQueued(closed, leadTime, now)
 	m.TakeWriteTimestamp(closed)
 	m.maybeRenewLeases(physical)
+	return m.leadership.lastTimestamp
 }
 
 // StartLeading implements replica.Machine.

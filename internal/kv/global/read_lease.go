@@ -136,6 +136,11 @@ func (a *Acknowledgement) Code(c *codec.Codec) {
 	codec.Int(c, &a.maxLeasedReadTimestamp)
 }
 
+// GetProgress returns the sender, and the closed timestamp of the last entry that it had applied.
+func (a *Acknowledgement) GetProgress() (clusterid.NodeID, hlc.Timestamp) {
+	return a.holder.node, a.closed
+}
+
 // releasedLeaseIndex acknowledges every announcement, future ones included: the holder uses no lease any more.
 const releasedLeaseIndex = math.MaxUint64
 

@@ -37,7 +37,7 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 	}
 	// A preload queues behind those of other transactions, which is no sign of an unavailable leader.
 	responder = protocol.ReportWait(responder, protocol.LockWait)
-	r.startPreload(request, 0, responder, func(tag []byte) {
+	r.startPreload(preloadRequest{txn: request.Txn, part: request}, responder, func(tag []byte) {
 		now := r.beginStep()
 		defer r.finishStep()
 		r.state.Stage(request, tag, responder, now)

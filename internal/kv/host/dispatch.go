@@ -36,6 +36,7 @@ func (h *Host) registerHandlers() {
 	handleMessage(h, protocol.MethodPublishReports, func(_ transport.Request, reports *regionReports) {
 		h.receiveSubscribedReports(reports)
 	})
+	handleMessage(h, protocol.MethodLimitVersions, h.receiveVersionLimit)
 	handleMessage(h, protocol.MethodProbeScan, h.scans.serveProbe)
 	handleMessage(h, protocol.MethodReadChanges, h.serveChanges)
 	h.Transport.Handle(protocol.MethodConfirmGlobalLog, h.handleGlobalLogConfirmation)

@@ -47,7 +47,9 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 	case writes.IsPaced() && r.host.wan.GetBacklog() > protocol.MaxCommitPacingDelay:
 		time.AfterFunc(throttledRefusalDelay, func() { r.refuse(responder, protocol.Throttled) })
 	case writes.NeedsPreload():
-		r.startPreload(writes, len(*writes)*preloadedWriteCostBytes, responder, func(tag []byte) {
+		preload := preloadRequest{txn: request.Txn, part: writes, minByteCount: len(*writes) * preloadedWriteCostBytes, isCommit: true}
+		responder = protocol.ReportWait(responder, protocol.LockWait)
+		r.startPreload(preload, responder, func(tag []byte) {
 			r.runOperation(r.global.NewCommit(request, tag, responder))
 		})
 	default:
@@ -163,6 +165,7 @@ func (h *Host) receiveBatch(batch *leaderBatch) {
 	defer r.finishStep()
 	for _, received := range batch.acknowledgements {
 		r.global.ReceiveAcknowledgement(received, h.Clock.Physical())
+		h.bulkPacer.recordAcknowledgement(received.GetProgress())
 	}
 	r.global.ReceiveWitnessReports(batch.witnessReports)
 	for i := range batch.reports {

@@ -96,6 +96,7 @@ type Host struct {
 	// wan paces the bulk writes of this node's leaders, and preloadingByteCount is the size of those that wait.
 	wan                 *background.WANBucket
 	preloadingByteCount atomic.Int64
+	bulkPacer           *bulkPacer
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 
@@ -116,6 +117,7 @@ type Host struct {
 func NewHost(config Config) *Host {
 	startedAt := max(config.Clock.Now(), config.Clock.Physical())
 	h := &Host{Config: config, holder: global.NewHolder(config.Node, startedAt), wan: background.NewWANBucket()}
+	h.bulkPacer = newBulkPacer(h.Transport.NoteBacklog)
 	h.OnStorageError = func(err error) {
 		// A read that waited may be retried after the node has closed its engine.
 		if !errors.Is(err, storage.ErrClosed) {
@@ -146,6 +148,7 @@ func NewHost(config Config) *Host {
 		h.sendAcknowledgement(false)
 		h.dropExpiredAcknowledgements()
 		h.maybeSendReport()
+		h.maybeSendVersionLimits()
 		for _, r := range h.getReplicas() {
 			r.resolveTransactions()
 		}
@@ -175,6 +178,7 @@ func (r *Replica) runTick() {
 	defer r.finishStep()
 	r.machine.Tick(now)
 	r.sampleLockWaitsLocked()
+	r.updateFollowerLimitLocked()
 }
 
 // runPeriodically is for short work, and runInBackground for work that waits for storage.

@@ -140,7 +140,7 @@ func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page pr
 
 func (r *Replica) serveMoveStep(request *protocol.MoveRequest, responder protocol.Responder) {
 	if request.Step == protocol.MoveIngest && len(request.Writes) > 0 && request.Writes[0].Run != nil && r.getLeaderHint() == r.host.Node {
-		r.startPreload(request, 0, responder, func(tag []byte) { r.proposeMoveStep(request, tag, responder) })
+		r.startPreload(preloadRequest{part: request}, responder, func(tag []byte) { r.proposeMoveStep(request, tag, responder) })
 	} else {
 		r.proposeMoveStep(request, nil, responder)
 	}

@@ -86,6 +86,8 @@ type Replica struct {
 	regional *regional.Machine
 	global   *global.Machine
 	accounts replicaAccounts
+	// followerLimits has the last versionLimit of each follower that has recently sent one.
+	followerLimits map[clusterid.NodeID]receivedVersionLimit
 }
 
 func (h *Host) newReplica(group *topology.Group) *Replica {
@@ -194,7 +196,7 @@ func (r *Replica) TakeProposals() (data []byte, closed hlc.Timestamp) {
 		return nil, 0
 	}
 	if r.global != nil && now.HasLease {
-		r.global.CompleteEntry(r.getLog().LeadTime(), physical, now)
+		r.host.bulkPacer.recordProposal(r.global.CompleteEntry(r.getLog().LeadTime(), physical, now))
 	}
 	return r.state.TakeEntry(now)
 }

@@ -65,6 +65,8 @@ const (
 	MethodReserveLockTurn
 	// MethodProbeScan takes a ScanProbe. It is sent from cluster version 6 on.
 	MethodProbeScan
+	// MethodLimitVersions is a message from a replica that is short of memory to its leader. It is sent from cluster version 6 on.
+	MethodLimitVersions
 	transactionMethodLimit
 )
 

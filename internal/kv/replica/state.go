@@ -90,6 +90,8 @@ type Config struct {
 	Versions *mvcc.Table
 	// VersionBudget and LockBudget are the node's. The host accounts for the machine's use after each step.
 	VersionBudget, LockBudget *memory.Budget
+	// FollowerVersionLimit, unless zero, is the lowest share of VersionBudget on another replica. The host updates it.
+	FollowerVersionLimit int
 	// Logger receives only the panics of reads.
 	Logger *slog.Logger
 	// MaxOffset bounds the difference between any two clocks.

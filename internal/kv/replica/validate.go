@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -19,7 +21,7 @@ const (
 
 // getVersionLimit returns the size of the group's recent versions above which writes wait.
 func (s *State) getVersionLimit() int {
-	return min(maxUnflushedBytes, s.VersionBudget.GetShare(s.Versions.ByteCount()))
+	return min(maxUnflushedBytes, s.VersionBudget.GetShare(s.Versions.ByteCount()), cmp.Or(s.FollowerVersionLimit, maxUnflushedBytes))
 }
 
 func (s *State) hasMemoryForWrites(writes []protocol.Write) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -27,6 +28,10 @@ const (
 	// can take two round trips between regions: one to preload it and one to log it.
 	stageRequestBytes        = 120 << 10
 	maxStageRequestsInFlight = 64
+	// The global leader paces its requests. Only minStageRequestsInFlight more than were answered in the last
+	// stageRateInterval wait there, so that they neither fill this node's link nor outlast their transaction for long.
+	minStageRequestsInFlight = 8
+	stageRateInterval        = time.Second
 	// maxExactReadCount is the number of reads above which a bulk transaction condenses them before its commit.
 	maxExactReadCount = 1024
 	// maxRunBytes bounds the chunk lists in a commit, which allows about 6 GB of changes.
@@ -148,6 +153,16 @@ type stager struct {
 	requests     []*stageCall
 	startedCount int
 	requestBytes int
+	// responseTimes has those of the last stageRateInterval.
+	responseTimes []time.Time
+}
+
+func (s *stager) getInFlightLimit() int {
+	s.responseTimes = slices.DeleteFunc(s.responseTimes, func(at time.Time) bool { return time.Since(at) > stageRateInterval })
+	if s.requests[0].Group != clusterid.GlobalGroup {
+		return maxStageRequestsInFlight
+	}
+	return min(minStageRequestsInFlight+len(s.responseTimes), maxStageRequestsInFlight)
 }
 
 type stageCall struct {
@@ -169,7 +184,7 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 		}
 		s.add(&written.Write)
 		if len(s.requests)-1 > s.startedCount {
-			if err := s.sendRequests(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
+			if err := s.sendRequests(ctx, len(s.requests)-1, s.getInFlightLimit()); err != nil {
 				return nil, err
 			}
 		}
@@ -248,7 +263,7 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 		if err := s.awaitOldestRequest(ctx); err != nil {
 			return err
 		}
-		s.requests = slices.Delete(s.requests, 0, 1)
+		s.requests, s.responseTimes = slices.Delete(s.requests, 0, 1), append(s.responseTimes, time.Now())
 	}
 	if err := s.txn.maybeAdvanceSnapshot(ctx); err != nil {
 		return err

@@ -1,6 +1,4 @@
-//go:build knownissues
-
-package knownissues
+package integration
 
 import (
 	"slices"
@@ -14,7 +12,8 @@ import (
 )
 
 // The test counts the follower's unflushed versions, because all nodes share the heap of this process.
-func TestLargerLimitOfALeaderStillGivesAFollowerTooManyVersions(t *testing.T) {
+func TestLeaderPacesWritesByTheSmallerLimitOfAFollower(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const followerLimitBytes, leaderLimitBytes = 8 << 20, 1 << 30
 		var follower clusterid.NodeID
@@ -39,8 +38,17 @@ func TestLargerLimitOfALeaderStillGivesAFollowerTooManyVersions(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			maxByteCount = max(maxByteCount, cluster.GetServer(follower).Feeds().Host.CountUnflushedBytes())
 		}
-		if maxByteCount <= followerLimitBytes {
-			t.Errorf("the follower had at most %d unflushed bytes, expected more than its limit of %d; %s", maxByteCount, followerLimitBytes, removalHint)
+		if maxByteCount > followerLimitBytes {
+			t.Errorf("the follower had %d unflushed bytes, expected at most its limit of %d", maxByteCount, followerLimitBytes)
+		}
+		cluster.Kill(follower)
+		time.Sleep(10 * time.Second)
+		startedAt := time.Now()
+		for index := range 60 {
+			servertest.Execute(t, connection, "UPDATE notes SET body = repeat('y', 200000) || $1::int WHERE id = 1", index)
+		}
+		if duration := time.Since(startedAt); duration > 2*time.Second {
+			t.Errorf("the updates took %v without that follower, expected no wait for a flush", duration)
 		}
 	})
 }
