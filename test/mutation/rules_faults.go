@@ -11,7 +11,7 @@ var faultMutations = []mutation{
 	{"kv/mvcc", "TestCapturesOfWideRowsAreBoundedAndMatchTheModel", "kv/mvcc/capture.go", "c.changes.CountBytes() > c.table.maxCapturedBytes", "false"},
 	{"kv/mvcc", "TestFetchOfManyCursorsIsBounded", "kv/mvcc/fetch.go", "f.rowBytes += len(data)", ""},
 	{"sql/tablestats", "TestSampleOfWideRowsReadsFewAtATime", "sql/tablestats/sample.go", "maxScanBytes/(r.maxSpanBytes+1)", "maxScanBytes"},
-	{integrationPackage, "TestDeletionOnAFullDiskInvalidatesItsFeeds", "feed/quota.go", " && !usage.lacksSpace", ""},
+	{integrationPackage, "TestDeletionOnAFullDiskInvalidatesItsFeeds", "feed/quota.go", "usage.QuotaBytes && !usage.lacksSpace", "usage.QuotaBytes"},
 	{integrationPackage, "TestLargestLockOwnerIsRefusedFirst", "kv/replica/locking_read.go", "!s.HasMemoryForLocks(owner)", "false"},
 	{integrationPackage, "TestUnflushedVersionsStayWithinTheirBudget", "kv/replica/validate.go", "!s.hasMemoryForWrites(writes)", "false"},
 	{integrationPackage, "TestStreamsShareTheirReadAhead", "feed/stream.go", "stream.memory.addBytes(consumerBytes)", ""},
