@@ -108,11 +108,11 @@ func (c *Controller) confirmOverload(ctx context.Context, resource *Resource, st
 func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
-		waiterCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())
+		waiterCount, refusalCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())
 		c.isSustained.Store(backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
 		c.queueDelay.Store(int64(queueDelay))
-		sizer.recordPass(queueDelay, waiterCount > 0)
+		sizer.recordPass(queueDelay, waiterCount > 0, refusalCount)
 		if waiterCount > 0 {
 			continue
 		}
@@ -128,16 +128,16 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 }
 
 // startPass renews the quota, and admits waiters with it. Unless queueDelay is 0, it refuses those that have waited too long.
-func (c *Controller) startPass(quota int, backlog *backlogTracker, queueDelay time.Duration, isSaturated bool) (leftOverCount int) {
+func (c *Controller) startPass(quota int, backlog *backlogTracker, queueDelay time.Duration, isSaturated bool) (leftOverCount, refusalCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.quota = quota - c.queue.admitWaiters(quota, backlog.isSustained)
+	c.quota = quota - c.queue.admitWaiters(quota, backlog.isSustained, nil)
 	leftOverCount = c.queue.count
 	backlog.recordPass(&c.queue, isSaturated)
 	if queueDelay > 0 {
-		c.queue.refuseWaiters(quota*refusalsPerAdmission, backlog.isSustained, errOverloaded)
+		refusalCount = c.queue.refuseWaiters(quota*refusalsPerAdmission, backlog.isSustained, true, errOverloaded)
 	}
-	return leftOverCount
+	return leftOverCount, refusalCount
 }
 
 func (c *Controller) tryEndOverload() bool {

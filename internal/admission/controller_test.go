@@ -173,12 +173,52 @@ func TestQuotaIsBoundedAndShrinksOnlyAfterConsecutiveLatePasses(t *testing.T) {
 		{[]time.Duration{latePass}, true, 1},
 	} {
 		for _, pass := range slices.Repeat(phase.passes, 100) {
-			sizer.recordPass(pass, phase.hasBacklog)
+			sizer.recordPass(pass, phase.hasBacklog, 0)
 		}
 		if quota := sizer.getQuota(); quota != phase.expectedScale*getBaseQuota() {
 			t.Errorf("quota %d after the passes of %+v, with a base of %d", quota, phase, getBaseQuota())
 		}
 	}
+}
+
+func TestClientsThatRetryAtOnceDoNotDisplaceAdmissions(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, refusalTime, admissionTime = 2000, 100 * time.Microsecond, 600 * time.Microsecond
+		var pendingWork, admittedWork atomic.Int64
+		controller := NewController()
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() {
+			controller.Run(ctx, Resource{ToleratedDelay: toleratedLocalDelay, MeasureQueueDelay: func() time.Duration {
+				synctest.Wait()
+				delay := max(time.Duration(pendingWork.Swap(0)), passDuration)
+				time.Sleep(delay)
+				return delay
+			}})
+		})
+		time.Sleep(time.Second)
+		for range clientCount {
+			running.Go(func() {
+				for ctx.Err() == nil {
+					work := refusalTime
+					if controller.Wait(ctx, &Ticket{Class: Block}) == nil {
+						work = admissionTime
+						admittedWork.Add(int64(work))
+					}
+					pendingWork.Add(int64(work))
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		admittedWork.Store(0)
+		time.Sleep(4 * time.Second)
+		cancel()
+		if share := time.Duration(admittedWork.Load()).Seconds() / 4; share < 0.3 {
+			t.Errorf("admitted transactions had %.2f of the processors, expected at least 0.3", share)
+		}
+		running.Wait()
+	})
 }
 
 func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {

@@ -32,19 +32,64 @@ type Destination struct {
 	// node is the clusterid.NodeID that has received the latest call.
 	node atomic.Uint32
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// callCount includes the pending reservations.
 	callCount int
-	window    window
-	queue     fairQueue
-	backlog   backlogTracker
+	// reservations are in order of their start. Some have ended.
+	reservations []*reservation
+	window       window
+	queue        fairQueue
+	backlog      backlogTracker
 	// admissionCount counts the admitted waiters since the last tick.
 	admissionCount int
 }
 
-// BeginCall counts a call that has been sent to node. EndCall must follow.
-func (d *Destination) BeginCall(node clusterid.NodeID) {
+// maxReservationTime keeps clients that idle before their call from filling a window.
+const maxReservationTime = 500 * time.Millisecond
+
+// reservation counts as a call from an admission until the transaction sends its call. Otherwise a window would admit
+// without limit for that long. The mutex of its Destination guards it.
+type reservation struct {
+	// startedAt is zero unless the reservation is pending.
+	startedAt time.Time
+}
+
+func (d *Destination) reserveLocked(r *reservation) {
+	r.startedAt, d.reservations = time.Now(), append(d.reservations, r)
+	d.callCount++
+}
+
+// endReservationLocked does nothing if r is nil or has ended.
+func (d *Destination) endReservationLocked(r *reservation) {
+	if r != nil && !r.startedAt.IsZero() {
+		d.window.recordReservation(time.Since(r.startedAt))
+		r.startedAt = time.Time{}
+		d.callCount--
+	}
+}
+
+func (d *Destination) expireReservationsLocked() {
+	for len(d.reservations) > 0 && time.Since(d.reservations[0].startedAt) >= maxReservationTime {
+		d.endReservationLocked(d.reservations[0])
+		d.reservations[0], d.reservations = nil, d.reservations[1:]
+	}
+}
+
+// cancelReservation passes the part of the window on that r, which may have ended, has.
+func (d *Destination) cancelReservation(r *reservation) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.endReservationLocked(r)
+	d.admitWaitersLocked()
+}
+
+// BeginCall counts a call that has been sent to node. EndCall must follow.
+func (d *Destination) BeginCall(node clusterid.NodeID) { d.beginReservedCall(node, nil) }
+
+func (d *Destination) beginReservedCall(node clusterid.NodeID, r *reservation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.endReservationLocked(r)
 	d.node.Store(uint32(node))
 	d.callCount++
 }
@@ -65,17 +110,13 @@ func (d *Destination) EndCall(result CallResult) {
 	defer d.mutex.Unlock()
 	d.callCount--
 	d.window.recordCall(result)
-	if d.queue.count > 0 {
-		// An admitted transaction may send its call later, so the free part of the window is not a reservation.
-		d.admitWaitersLocked(min(d.getLimitLocked()-d.callCount, maxAdmissionsPerCall))
-	}
+	d.admitWaitersLocked()
 }
 
-// maxAdmissionsPerCall lets a window fill although some admitted transactions send no call.
-const maxAdmissionsPerCall = 2
-
-func (d *Destination) admitWaitersLocked(maxCount int) {
-	d.admissionCount += d.queue.admitWaiters(maxCount, d.backlog.isSustained)
+func (d *Destination) admitWaitersLocked() {
+	if d.queue.count > 0 {
+		d.admissionCount += d.queue.admitWaiters(d.getLimitLocked()-d.callCount, d.backlog.isSustained, d.reserveLocked)
+	}
 }
 
 func (d *Destination) recordProbe(queueDelay time.Duration) {
@@ -88,6 +129,7 @@ func (d *Destination) recordProbe(queueDelay time.Duration) {
 func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.expireReservationsLocked()
 	d.window.endTick(load.queueDelay, d.callCount, d.queue.count > 0 && d.window.limit == d.getLimitLocked())
 	d.isLimited.Store(d.window.limit > 0)
 	d.hasStandingQueue.Store(d.window.limit > 0 && d.window.hasStandingQueue())
@@ -98,23 +140,29 @@ func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 		}
 		return d.getNode()
 	}
-	d.admitWaitersLocked(d.getLimitLocked() - d.callCount)
+	d.admitWaitersLocked()
 	d.backlog.recordPass(&d.queue, d.window.hasStandingQueue())
-	d.queue.refuseWaiters(d.admissionCount*refusalsPerAdmission, d.backlog.isSustained || load.isSustained, errDestinationOverloaded)
+	d.queue.refuseWaiters(d.admissionCount*refusalsPerAdmission, d.backlog.isSustained || load.isSustained, load.queueDelay > targetQueueDelay, errDestinationOverloaded)
 	d.admissionCount = 0
 	return d.getNode()
 }
 
-// wait is like Controller.Wait, for a request for key, which may be nil.
-func (d *Destination) wait(ctx context.Context, ticket *Ticket, key []byte) error {
+// wait is like Controller.Wait, for a request for key, which may be nil. It returns the transaction's reservation.
+func (d *Destination) wait(ctx context.Context, ticket *Ticket, key []byte) (*reservation, error) {
 	d.mutex.Lock()
 	if limit := d.getLimitLocked(); limit == 0 || d.queue.count == 0 && d.callCount < limit {
-		d.mutex.Unlock()
-		return nil
+		defer d.mutex.Unlock()
+		reserved := new(reservation)
+		d.reserveLocked(reserved)
+		return reserved, nil
 	}
 	w := d.queue.push(ticket.Class, time.Now().Add(-ticket.totalWait), key)
 	d.mutex.Unlock()
-	return ticket.waitForDecision(ctx, w)
+	err := ticket.waitForDecision(ctx, w)
+	if err != nil {
+		ticket.CancelReservations()
+	}
+	return &w.reservation, err
 }
 
 func (t *Ticket) waitForDecision(ctx context.Context, w *waiter) error {

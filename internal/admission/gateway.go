@@ -135,9 +135,32 @@ type Ticket struct {
 	totalWait    time.Duration
 	requestCount int
 	// admitters lists the limited destinations that have admitted the transaction. Once it is full, no other one is asked.
-	admitters [4]*Destination
-	// skipping is set by WaitToSkipLocks.
-	skipping DestinationID
+	admitters [4]admitter
+	// skipping is set by WaitToSkipLocks, together with skippingAdmitter.
+	skipping         DestinationID
+	skippingAdmitter admitter
+}
+
+// admitter is a destination that has admitted a transaction.
+type admitter struct {
+	*Destination
+	// reserved is nil once the transaction has sent a call.
+	reserved *reservation
+}
+
+func (a *admitter) cancel() {
+	if a.reserved != nil {
+		a.cancelReservation(a.reserved)
+		a.reserved = nil
+	}
+}
+
+// CancelReservations lets other transactions have the calls for which this one was admitted, and that it has not sent.
+func (t *Ticket) CancelReservations() {
+	for i := 0; i < len(t.admitters) && t.admitters[i].Destination != nil; i++ {
+		t.admitters[i].cancel()
+	}
+	t.skippingAdmitter.cancel()
 }
 
 // IsExempt reports whether the transaction neither waits for destinations nor counts in them.
@@ -146,21 +169,22 @@ func (t *Ticket) IsExempt() bool { return t.gateway == nil }
 // BeginCall counts a call to id that has been sent to node, and returns the destination for its EndCall. That is the one
 // that has admitted the transaction for node, if any.
 func (t *Ticket) BeginCall(id DestinationID, node clusterid.NodeID) *Destination {
-	d := t.findAdmitter(node)
-	if d == nil && t.skipping.Group == id.Group && id.Group != 0 {
-		id = t.skipping
+	a := t.findAdmitter(node)
+	if a == nil && t.skipping.Group == id.Group && id.Group != 0 {
+		a = &t.skippingAdmitter
 	}
-	if d == nil {
-		d = t.gateway.GetDestination(id)
+	if a == nil {
+		a = &admitter{Destination: t.gateway.GetDestination(id)}
 	}
-	d.BeginCall(node)
-	return d
+	a.beginReservedCall(node, a.reserved)
+	a.reserved = nil
+	return a.Destination
 }
 
-func (t *Ticket) findAdmitter(node clusterid.NodeID) *Destination {
-	for _, d := range t.admitters {
-		if d != nil && d.getNode() == node {
-			return d
+func (t *Ticket) findAdmitter(node clusterid.NodeID) *admitter {
+	for i := range t.admitters {
+		if a := &t.admitters[i]; a.Destination != nil && a.getNode() == node {
+			return a
 		}
 	}
 	return nil
@@ -178,9 +202,10 @@ func (t *Ticket) WaitToSkipLocks(ctx context.Context, group clusterid.GroupID) e
 		return nil
 	}
 	id := DestinationID{Group: group, SkipsLocks: true}
-	err := t.gateway.GetDestination(id).wait(ctx, t, nil)
+	d := t.gateway.GetDestination(id)
+	reserved, err := d.wait(ctx, t, nil)
 	if err == nil {
-		t.skipping = id
+		t.skipping, t.skippingAdmitter = id, admitter{d, reserved}
 	}
 	return err
 }
@@ -199,13 +224,13 @@ func (g *Gateway) hasStandingQueue(id DestinationID) bool {
 // nil, is a row that the request needs. One admission covers all groups of a node: a refusal by the second would waste the
 // work that the node has done for the first.
 func (t *Ticket) WaitForDestination(ctx context.Context, id DestinationID, key []byte) error {
-	d, index := t.gateway.findDestination(id), slices.Index(t.admitters[:], nil)
+	d, index := t.gateway.findDestination(id), slices.Index(t.admitters[:], admitter{})
 	if d == nil || t.skipping.SkipsLocks && t.skipping.Group == id.Group || !d.isLimited.Load() || index < 0 || t.findAdmitter(d.getNode()) != nil {
 		return nil
 	}
-	err := d.wait(ctx, t, key)
+	reserved, err := d.wait(ctx, t, key)
 	if err == nil {
-		t.admitters[index] = d
+		t.admitters[index] = admitter{d, reserved}
 	}
 	return err
 }

@@ -82,3 +82,26 @@ func TestScansThatSkipLocksAreBoundedWithoutAQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestAdmittedTransactionFillsTheWindowBeforeItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := admissiontest.StartGateway(t, 0)
+		var admitted []*admission.Ticket
+		expectWait := func(description string, minWait, maxWait time.Duration, expectsRefusal bool) {
+			ticket, _ := gateway.Admit(t.Context(), admission.Write)
+			start := time.Now()
+			err := ticket.WaitToSkipLocks(t.Context(), 2)
+			if wait := time.Since(start); wait < minWait || wait > maxWait || (err != nil) != expectsRefusal {
+				t.Fatalf("%s: the error %v after %v", description, err, wait)
+			}
+			admitted = append(admitted, &ticket)
+		}
+		for range 48 {
+			expectWait("within the window", 0, 0, false)
+		}
+		time.AfterFunc(10*time.Millisecond, admitted[0].CancelReservations)
+		expectWait("until a transaction ends without a call", 10*time.Millisecond, 10*time.Millisecond, false)
+		expectWait("beyond the window", 400*time.Millisecond, 450*time.Millisecond, true)
+		expectWait("until idle transactions stop counting", time.Millisecond, 150*time.Millisecond, false)
+	})
+}

@@ -35,9 +35,11 @@ const (
 	sustainedTimeout = 50 * time.Millisecond
 
 	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals. A waiter that is not yet
-	// refused costs nothing, so further ones wait until maxSustainedTimeout.
-	refusalsPerAdmission = 1
-	maxSustainedTimeout  = 200 * time.Millisecond
+	// refused costs nothing, so further ones wait until maxSustainedTimeout. While the gateway's processors have a queue,
+	// those beyond maxRefusalsPerAdmission wait until burstTimeout.
+	refusalsPerAdmission    = 1
+	maxRefusalsPerAdmission = 8
+	maxSustainedTimeout     = 200 * time.Millisecond
 )
 
 var keySeed = maphash.MakeSeed()
@@ -49,6 +51,8 @@ type waiter struct {
 	// decided is notified once refusal is final.
 	decided *eventloop.Signal
 	refusal error
+	// reservation is used if a Destination admits the waiter.
+	reservation reservation
 }
 
 func (w *waiter) decide(refusal error) {
@@ -61,6 +65,8 @@ type fairQueue struct {
 	waiters   [classCount][]*waiter
 	count     int
 	turnIndex int
+	// refusalCredit is the unused part of maxRefusalsPerAdmission.
+	refusalCredit int
 	// countsByKey counts the waiters by the hash of their key.
 	countsByKey map[uint64]int
 }
@@ -82,39 +88,48 @@ func (q *fairQueue) push(class Class, arrival time.Time, key []byte) *waiter {
 	return added
 }
 
-// admitWaiters admits up to maxCount waiters, and returns their number.
-func (q *fairQueue) admitWaiters(maxCount int, isSustained bool) (count int) {
+// admitWaiters admits up to maxCount waiters, and returns their number. It first calls reserve, unless nil, for each.
+func (q *fairQueue) admitWaiters(maxCount int, isSustained bool, reserve func(*reservation)) (count int) {
 	var backlogCutoff time.Time
 	if isSustained {
 		backlogCutoff = time.Now().Add(-sustainedTimeout / 2)
 	}
 	for ; count < maxCount && q.count > 0; count++ {
-		q.popNext(backlogCutoff).decide(nil)
+		admitted := q.popNext(backlogCutoff)
+		if reserve != nil {
+			reserve(&admitted.reservation)
+		}
+		admitted.decide(nil)
 	}
+	q.refusalCredit += count * maxRefusalsPerAdmission
 	return count
 }
 
 // refuseWaiters refuses those that have waited too long. Up to maxEarlyCount of them have the short timeout of a sustained
-// backlog. While there are waiters for hot rows, only those have it.
-func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained bool, refusal error) {
-	now, hasHotRows, maxTimeout := time.Now(), len(q.waiters[hotRow]) > 0, burstTimeout
-	if isSustained {
-		maxTimeout = maxSustainedTimeout
-	} else {
+// backlog. While there are waiters for hot rows, only those have it. It returns the number of refusals.
+func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained, isGatewayBusy bool, refusal error) (count int) {
+	now, hasHotRows := time.Now(), len(q.waiters[hotRow]) > 0
+	if !isSustained {
 		maxEarlyCount = 0
 	}
-	for count := 0; q.count > 0; count++ {
+	for q.refusalCredit = min(q.refusalCredit, q.count); q.count > 0; count++ {
+		maxTimeout := burstTimeout
+		if isSustained && (q.refusalCredit > 0 || !isGatewayBusy) {
+			maxTimeout = maxSustainedTimeout
+		}
 		class, arrival := q.findOldest()
 		if now.Sub(arrival) <= maxTimeout {
 			if hot := q.waiters[hotRow]; len(hot) > 0 {
 				class, arrival = hotRow, hot[0].arrival
 			}
 			if count >= maxEarlyCount || now.Sub(arrival) <= sustainedTimeout || hasHotRows && class != hotRow {
-				return
+				break
 			}
 		}
 		q.popOldest(class).decide(refusal)
+		q.refusalCredit = max(q.refusalCredit-1, 0)
 	}
+	return count
 }
 
 // popNext removes the oldest waiter of the next class that has one. If that arrived before

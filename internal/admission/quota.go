@@ -43,7 +43,7 @@ func (s *quotaSizer) getQuota() int { return int(s.scale * float64(getBaseQuota(
 
 func (s *quotaSizer) hasStandingQueue() bool { return s.latePassCount >= minLatePassCount }
 
-func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
+func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool, refusalCount int) {
 	toleratedDelay, isSaturated := s.resource.ToleratedDelay, s.resource.isSaturated()
 	if isSaturated {
 		toleratedDelay = targetQueueDelay
@@ -52,6 +52,8 @@ func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
 	s.wasPassLong = isLong
 	if isLong && wasLong {
 		s.scale = max(min(s.scale, 1)*max(maxSaturatedPass.Seconds()/queueDelay.Seconds(), 0.5), minScale)
+		// A smaller quota does not shorten a pass that consists of refusals.
+		s.scale = max(s.scale, min(float64(refusalCount)/float64(maxRefusalsPerAdmission*getBaseQuota()), 1))
 	} else if s.scale < 1 {
 		if !isLong {
 			s.scale = min(s.scale*growthFactor, 1)

@@ -20,6 +20,8 @@ const (
 	// toleratedLogDelay, and shrinks from maxLogDelay.
 	toleratedLogDelay = 250 * time.Millisecond
 	maxLogDelay       = 750 * time.Millisecond
+	// maxReplicationTime is the part of a GlobalLogDelay that the round trip to a quorum may take.
+	maxReplicationTime = 250 * time.Millisecond
 
 	// A window that delays transactions grows by growthFactor in each round, which is the duration of a call or the time
 	// to detect a queue. It doubles instead once minEmptyTickCount ticks in a row have had no delay over emptyQueueDelay.
@@ -43,6 +45,8 @@ const (
 	ServiceDelay
 	// LogDelay also includes the logging of an entry.
 	LogDelay
+	// GlobalLogDelay also includes the entry's replication to other regions.
+	GlobalLogDelay
 )
 
 // CallResult describes a call that has ended.
@@ -123,17 +127,23 @@ type tickSummary struct {
 func (w *window) recordCall(result CallResult) {
 	w.endedCount++
 	w.totalDuration += result.Duration
+	w.isDistant = result.IsDistant
 	switch result.Kind {
 	case UnknownDelay:
+		return
+	case GlobalLogDelay:
+		w.log.addSample(result.Delay - maxReplicationTime)
 		return
 	case ServiceDelay:
 		w.service.addSample(result.Delay)
 	case LogDelay:
 		w.log.addSample(result.Delay)
 	}
-	w.isDistant = result.IsDistant
 	w.fastest.addSample(result.Delay)
 }
+
+// recordReservation takes the time for which an admitted transaction has had a part of the window without a call.
+func (w *window) recordReservation(duration time.Duration) { w.totalDuration += duration }
 
 func (w *window) countLateTicks() int {
 	return max(w.fastest.lateTickCount, w.service.lateTickCount, w.log.lateTickCount)

@@ -26,11 +26,16 @@ func StartGateway(t testing.TB, queueDelay time.Duration) *admission.Gateway {
 // ever ends, so they refuse every transaction.
 func StartOverloadedGateway(t testing.TB, destinations ...admission.DestinationID) *admission.Gateway {
 	gateway := StartGateway(t, time.Second)
+	FillWindows(gateway, destinations...)
+	return gateway
+}
+
+// FillWindows overloads destinations at a gateway whose probes find a queue.
+func FillWindows(gateway *admission.Gateway, destinations ...admission.DestinationID) {
 	for _, id := range destinations {
 		for range 10_000 {
 			gateway.GetDestination(id).BeginCall(1)
 		}
 	}
 	time.Sleep(time.Second)
-	return gateway
 }

@@ -242,6 +242,21 @@ func (c *scanCost) findFirstKey(t *testing.T, table *Table, reverse bool, timest
 	}
 }
 
+func TestScanThatSkipsManyRowsReusesItsBuffer(t *testing.T) {
+	const rowCount = 1000
+	table := openTable(t)
+	for number := range rowCount {
+		installNumberedRow(table, number, bucketWidth)
+	}
+	flushAndRewrite(t, table, 2*bucketWidth)
+	cursors := []protocol.Cursor{{Span: kvkey.PrefixSpan(newBenchmarkKey(1, 0)[:kvkey.IndexPrefixLength]), Limit: 1}}
+	fetched := Fetched{SpareRowCount: rowCount, IsRowSkipped: func([]byte) bool { return true }}
+	testutil.RequireNoError(t, table.Fetch(&fetched, nil, cursors, 2*bucketWidth))
+	if fetched.Reset(); cap(fetched.pairs) < rowCount {
+		t.Errorf("the next scan has room for %d rows, expected %d", cap(fetched.pairs), rowCount)
+	}
+}
+
 func TestDequeueVisitsFewDeletedRows(t *testing.T) {
 	const rowCount, interval, maxPagesPerDequeue = 3000, time.Millisecond, 2
 	for name, test := range map[string]struct {

@@ -98,7 +98,11 @@ func (f *Fetched) Reset() {
 	f.epoch, f.isPinned, f.chunks, f.rowBytes, f.chunkBytes, f.emptySince = 0, false, nil, 0, 0, 0
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages, f.firstSegments = recycleSlice(f.pages, maxReusedRows), recycleSlice(f.firstSegments, maxReusedRows)
-	f.pairs = recycleSlice(f.pairs, maxReusedRows)
+	maxPairCount := maxReusedRows
+	if f.IsRowSkipped != nil {
+		maxPairCount = 4 * maxExpectedSkipCount // Each dequeue of a busy queue needs them.
+	}
+	f.pairs = recycleSlice(f.pairs, maxPairCount)
 }
 
 func recycleSlice[T any](elements []T, maxCapacity int) []T {

@@ -21,15 +21,28 @@ func (c *Call) GetDestination() admission.DestinationID {
 	return admission.DestinationID{Group: c.Group}
 }
 
-// logsEntry reports whether the response to c waits for the group's log.
-func (c *Call) logsEntry() bool {
+// getDelayKind says what response waited for. A request that is not listed tells nothing about a queue.
+func (c *Call) getDelayKind(response *protocol.Response) admission.DelayKind {
+	// A reported wait lasts until the response, so it includes the logging.
+	isLogged := response.LockWait+response.LagWait == 0 && (response.Status == protocol.OK || response.Status == protocol.Committed)
 	switch request := c.Request.(type) {
+	case *protocol.ReadRequest:
+		return admission.ServiceDelay
 	case *protocol.PrepareRequest:
-		return true
 	case *protocol.EscrowRequest:
-		return request.Attempt != 0
+		isLogged = isLogged && request.Attempt != 0
+	case *protocol.CommitRequest:
+		if isLogged && len(request.Writes) == 0 { // Writes also wait for read leases.
+			return admission.GlobalLogDelay
+		}
+		return admission.UnknownDelay
+	default:
+		return admission.UnknownDelay
 	}
-	return false
+	if isLogged {
+		return admission.LogDelay
+	}
+	return admission.ServiceDelay
 }
 
 // maybeCountCall precedes an attempt of c. A call counts until its last attempt, so a window outlasts a failover. The
@@ -69,12 +82,12 @@ func (s *Session) measureCalls(calls []*Call, duration time.Duration) admission.
 		if response == nil || response.Status.IsTransient() || c.slot != &c.firstSlot || response.CountBytes() > maxLookupBytes {
 			return admission.CallResult{Duration: duration}
 		}
-		wait := response.LockWait + response.LagWait
-		result.Delay = min(result.Delay, duration-s.router.Transport.RoundTrip(c.node)-wait)
-		// A reported wait lasts until the response, so it includes the logging.
-		if wait == 0 && c.logsEntry() && (response.Status == protocol.OK || response.Status == protocol.Committed) {
-			result.Kind = admission.LogDelay
+		kind := c.getDelayKind(response)
+		if kind == admission.UnknownDelay {
+			return admission.CallResult{Duration: duration}
 		}
+		result.Kind = max(result.Kind, kind)
+		result.Delay = min(result.Delay, duration-s.router.Transport.RoundTrip(c.node)-response.LockWait-response.LagWait)
 	}
 	return result
 }

@@ -45,6 +45,11 @@ func (t *transaction) admitReads(ctx context.Context, calls []*readCall) error {
 		if err := ticket.WaitForDestination(ctx, destination, key); err != nil {
 			return err
 		}
+		if c.read.LockRows != kv.NoLock {
+			if err := t.maybeWaitForGlobalLeader(ctx, key); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -59,7 +64,19 @@ func (t *transaction) admitWrite(ctx context.Context, key []byte) error {
 	if !t.mayWaitForAdmission() {
 		return nil
 	}
-	return t.waitForLeader(ctx, key)
+	if err := t.waitForLeader(ctx, key); err != nil {
+		return err
+	}
+	return t.maybeWaitForGlobalLeader(ctx, key)
+}
+
+// maybeWaitForGlobalLeader precedes a request that locks key or holds a part of it. In another region, that leads to a
+// global commit, whose refusal would waste the work of that region.
+func (t *transaction) maybeWaitForGlobalLeader(ctx context.Context, key []byte) error {
+	if key == nil || kvkey.GetPartition(key).Home == t.gateway.host.Region {
+		return nil
+	}
+	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: clusterid.GlobalGroup}, key)
 }
 
 func (t *transaction) waitForLeader(ctx context.Context, key []byte) error {

@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"regionsql/internal/admission/admissiontest"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
 )
 
@@ -56,11 +58,62 @@ func TestFirstRequestToAnOverloadedGroupIsRefused(t *testing.T) {
 func TestGlobalCommitIsRefusedBeforeItsPrepares(t *testing.T) {
 	runFollowerCluster(t, func(c *testCluster) {
 		gateway := admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: clusterid.GlobalGroup})
+		writer := c.beginAdmitted(5, gateway)
+		c.expectCode(writer.runStatement(func() error { return writer.Put(newKey(kvkey.Partition{}, "global"), newRow(2), kvrow.AllColumns) }), "")
+		c.expectCode(writer.tryCommit(), "53000")
+
+		// This one began before the overload.
+		gateway = admissiontest.StartGateway(c, time.Second)
 		buyer := c.beginAdmitted(5, gateway)
 		buyer.reserve(leasedKey, 1)
+		admissiontest.FillWindows(gateway, admission.DestinationID{Group: clusterid.GlobalGroup})
 		c.expectCode(buyer.tryCommit(), "53000")
 		expectEqual(c, "value after the refusal", c.read(1, leasedKey), 1)
 		c.beginAdmitted(follower, gateway).put(leasedKey, 2).commit()
+	})
+}
+
+func TestOverloadedGlobalLeaderRefusesBeforeTheFirstRemoteWrite(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		gateway := admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: clusterid.GlobalGroup})
+		buyer := c.beginAdmitted(5, gateway)
+		_, err := buyer.tryReserve(leasedKey, 1)
+		c.expectCode(err, "53000")
+		buyer.Rollback()
+		locker := c.beginAdmitted(5, gateway)
+		c.expectCode(locker.tryPut(leasedKey, 2), "53000")
+		locker.Rollback()
+		c.beginAdmitted(5, gateway).put(newKey(partitionW, "local"), 1).commit()
+	})
+}
+
+func TestReplicationOfGlobalCommitsIsNoOverload(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		const clientCount, replicationTime = 300, 120 * time.Millisecond
+		gateway, log := admissiontest.StartGateway(c, 0), c.logs[clusterid.GlobalGroup]
+		log.update(func() { log.holdsCommits = true })
+		var clients sync.WaitGroup
+		var entryCounts []int
+		for index := range 2 * clientCount {
+			if index < clientCount {
+				buyer := c.beginAdmitted(follower, gateway)
+				clients.Go(func() {
+					if c.expectCode(buyer.tryPut(newKey(partitionW, fmt.Sprint(index)), 1), ""); !c.Failed() {
+						c.expectCode(buyer.tryCommit(), "")
+					}
+				})
+			}
+			time.Sleep(closeInterval / 2)
+			log.update(func() {
+				entryCounts = append(entryCounts, len(log.entries))
+				log.commitIndex = max(log.commitIndex, entryCounts[max(index-int(2*replicationTime/closeInterval), 0)])
+			})
+			if count := gateway.CountWaiters(); count > 0 && !c.Failed() {
+				c.Errorf("%d transactions wait for admission, expected none", count)
+			}
+		}
+		log.update(func() { log.holdsCommits = false })
+		clients.Wait()
 	})
 }
 

@@ -1,0 +1,20 @@
+# Admission windows wasted a leader's capacity
+
+**Symptom.** Found by a model, in the first measurements of [the windows](../design/admission-control.md#a-window-for-each-leader). A sale below its capacity was refused. Beyond it, a sale kept about half of its rate, and a queue 6 to 56%.
+
+**Causes and fixes.** A temporary build logged every window at every tick, beside profiles of all nodes.
+
+| Evidence | Cause | Fix |
+| --- | --- | --- |
+| An idle global leader had a mean delay of 90 to 100 ms | A global commit's replication counted as queueing, of which 50 ms are tolerated nearby and 150 from afar | Requests are listed by what they wait for, and an unlisted one gives no sample |
+| 500 holds under way at a row's leader, while the global window admitted 30 commits | The commit was refused after the home region had logged its hold | The first write to another region waits for both leaders |
+| 384 calls in a window of 48, and 798 in one of 67 | An admitted transaction did not count until it sent its call, which took 100 ms on a busy gateway | An admission reserves a call, for at most 500 ms |
+| 40,000 refusals a second saturated the buyers' gateways, whose windows then stayed empty | Refusals made each pass long, so the quota shrank, which made more refusals | The quota stays above an eighth of the refusals, and further refusals wait for 400 ms |
+| A queue at 9% of its capacity spent half of its leader's time copying stored rows and faulting in pages | Each scan grew a new slice for up to 4,096 stored rows, and one short page enlarged the next 40 fetches | The slice is reused, and the estimate falls by a quarter with each scan |
+
+**Wrong guess.** A refused checkout's first statements were suspected, but they run in the buyer's region. The home's waste was the hold before a refused commit.
+
+**Cost.** Clients that retry at once get their refusals after 400 ms. A transaction that locks a remote row and then rolls back has waited for the global leader in vain.
+
+**Tests.** `TestReplicationOfGlobalCommitsIsNoOverload`, `TestOverloadedGlobalLeaderRefusesBeforeTheFirstRemoteWrite`, `TestAdmittedTransactionFillsTheWindowBeforeItsCall`,
+`TestClientsThatRetryAtOnceDoNotDisplaceAdmissions`, `TestScanThatSkipsManyRowsReusesItsBuffer`. [The results](../design/admission-control.md#results).
