@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/admission/admissiontest"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/router"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/kvrow"
 )
@@ -53,6 +54,15 @@ func TestFirstRequestToAnOverloadedGroupIsRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRefusedLockingReadLeavesNothingToAbort(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		client := c.beginAdmitted(follower, admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: groupA}))
+		c.expectCode(client.tryPut(leasedKey, 2), "53000")
+		expectEqual(c, "has contacted a group", client.Txn.(router.Transaction).HoldsLocks(), false)
+		client.Rollback()
+	})
 }
 
 func TestGlobalCommitIsRefusedBeforeItsPrepares(t *testing.T) {
