@@ -44,7 +44,7 @@ func TestStaleScanSkipsNoRowThatWasDeletedAfterItsTimestamp(t *testing.T) {
 
 // The first try records so many spans that it evicts the one it has skipped, so the try below the undecided write fetches again.
 func TestStaleScanSkipsNoLaterDeletionAfterItsOwnTryOutdatedTheFetch(t *testing.T) {
-	const prefixCount, rowCount, second = 20, 20, hlc.Timestamp(time.Second)
+	const prefixCount, rowCount, second = 150, 20, hlc.Timestamp(time.Second)
 	follower := newTestReplica(t)
 	var cursors []protocol.Cursor
 	for number := range byte(prefixCount) {
