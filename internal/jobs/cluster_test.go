@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
 	"regionsql/internal/kv"
+	"regionsql/internal/kvkey"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -207,6 +208,11 @@ func TestOnlyTheClientGetsValuesOfUnreplicatedRowsInAnError(t *testing.T) {
 }
 
 func TestCheckpointTakesNoUnreplicatedKeyToAnotherRegion(t *testing.T) {
+	resumeUnreplicatedJob(t, false)
+}
+func TestJobRepeatsItsWorkWithoutTheKeyOfItsCheckpoint(t *testing.T) { resumeUnreplicatedJob(t, true) }
+
+func resumeUnreplicatedJob(t *testing.T, losesKey bool) {
 	const batchCount, maxRepeatedCount = 26, 16
 	runOnSlowCluster(t, servertest.Options{NodesPerRegion: 1}, 0, func(t *testing.T, c *slowCluster) {
 		client := c.Connect(3)
@@ -223,13 +229,22 @@ func TestCheckpointTakesNoUnreplicatedKeyToAnotherRegion(t *testing.T) {
 				t.Errorf("%s of node %d has a key of the table", path, node)
 			}
 		}
+		if losesKey {
+			const progressKeyIndex = 5
+			key := kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: c.GetServer(3).Feeds().Host.Region}, kvkey.JobKeyspace, progressKeyIndex)
+			testutil.RequireNoError(t, kv.RunTransaction(t.Context(), c.GetStore(3).NewSession(), kv.TxnOptions{},
+				func(txn kv.Txn) error { return txn.Delete(key) }))
+		}
 		servertest.Execute(t, observer, "SELECT regionsql.resume_job($1)", id)
 		expectCode(t, outcome, "")
-		if count := c.countBatches() - countBefore; count == 0 || count > maxRepeatedCount {
-			t.Errorf("%d batches followed the checkpoint, expected 1 to %d", count, maxRepeatedCount)
+		if count := c.countBatches() - countBefore; count == 0 || count > maxRepeatedCount != losesKey {
+			t.Errorf("%d batches followed the checkpoint, expected over %d only without the key", count, maxRepeatedCount)
 		}
 		servertest.Execute(t, client, "INSERT INTO patients SELECT 'other-' || name, code FROM patients ON CONFLICT (code) DO NOTHING")
 		servertest.WaitUntilTrue(t, client, 0, "SELECT count(*) = $1 FROM patients", batchCount*batchRowCount)
+		// The key is no range of a table, and does not keep its region.
+		servertest.Execute(t, observer, "SELECT * FROM regionsql.ranges; DROP TABLE patients")
+		servertest.Execute(t, observer, "SELECT regionsql.drop_region('eu-west')")
 	})
 }
 

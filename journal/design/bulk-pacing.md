@@ -23,4 +23,10 @@ message and without comparing clocks. `bulkPacer` turns the excess over a node's
 - Ignoring the slowest node. Its clients' reads would fail during every load that it could have followed at a lower rate.
 - Keeping the learned rate. The network can change while no write measures it, so the rate returns to 2 MB/s within about 5 s.
 
-**Cost.** The slow start adds 1 to 2 s to a large write on a fast network.
+**Cost.** The slow start adds up to 2 s to a large write on a fast network. On 15 processes and 8 cores, in two alternating runs with 300,000 global rows of 260 bytes:
+
+| Statement | Before | After |
+| --- | --- | --- |
+| `INSERT` | 8.9 and 7.6 s | 9.3 and 9.2 s |
+| `UPDATE` of one column | 3.4 and 3.0 s | 3.2 and 4.3 s |
+| `CREATE INDEX` | 9.2 and 9.1 s | 9.1 and 9.1 s |

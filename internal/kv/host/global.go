@@ -48,7 +48,7 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		time.AfterFunc(throttledRefusalDelay, func() { r.refuse(responder, protocol.Throttled) })
 	case writes.NeedsPreload():
 		preload := preloadRequest{txn: request.Txn, part: writes, minByteCount: len(*writes) * preloadedWriteCostBytes, isCommit: true}
-		responder = protocol.ReportWait(responder, protocol.LockWait)
+		responder := protocol.ReportWait(responder, protocol.LockWait)
 		r.startPreload(preload, responder, func(tag []byte) {
 			r.runOperation(r.global.NewCommit(request, tag, responder))
 		})
