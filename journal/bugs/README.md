@@ -343,7 +343,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An outage of a surplus voter shrank the global group](dead-surplus-voter-shrinks-global-group.md) | It stays until the new region has a voter |
 | [A region drop waited for a dead replacement voter](drop-waits-for-dead-replacement.md) | It is unlisted after `--dead-node-timeout` |
 | [A region drop ignored a drained spare node](drop-ignores-drained-spare-node.md) | It becomes the voter if there is no other |
-| [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader; partly open |
+| [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader |
 | [A pause of the last voter with the snapshot failed a backup](paused-replica-fails-backup.md) | That voter is asked until the deadline |
 | [A node with a stalled store did not exit after SIGTERM](sigterm-hangs-on-stalled-store.md) | The whole stop has a timeout of 30 s |
 | [A crash of a read replica prevented a rollback](crashed-replica-splits-commits.md) | It saves its log tail every 5 s, and reports only that |

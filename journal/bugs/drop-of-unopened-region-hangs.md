@@ -6,8 +6,8 @@
 
 **Fix.** A drop that takes the region straight from `waiting for nodes` to dropped, under the schema's lock, skips that wait.
 
-**What remains.** The schema does not record that a dropped region was never open. If that drop is interrupted after its schema change, about 3 s before its end, the next one waits as before, until the region is recovered on empty nodes. A durable record needs a new stored state, and was not attempted.
+At first nothing recorded that, so a drop that was interrupted after its schema change hung when it was repeated. The drop is now a job, whose payload is written with that change.
 
 **Cost.** One more read of the schema in a drop.
 
-**Test.** `TestDropOfANeverOpenedRegionNeedsNoLeaderOfItsGroups`.
+**Tests.** `TestDropOfANeverOpenedRegionNeedsNoLeaderOfItsGroups` and `TestInterruptedDropOfANeverOpenedRegionResumes`.

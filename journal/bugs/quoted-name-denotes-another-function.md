@@ -6,7 +6,7 @@
 
 **Cause.** The check of stored results looked only at changed objects that the expression had called before the statement.
 
-**Fix.** A statement that gives or takes the qualified name of a routine or text search configuration compares what the quoted bodies denote before and after it. It gets `2BP01` if that differs and the table has rows.
+**Fix.** A statement that gives or takes the qualified name of a routine, type or text search configuration compares what the quoted bodies denote before and after it. It gets `2BP01` if that differs and the table has rows.
 Each body is compiled under its own `SET search_path`, or else under those of the expression's other functions and under its own schema followed by `public`. A name that denoted nothing may gain a meaning.
 
 **Rejected, by reasoning.**
@@ -16,7 +16,8 @@ Each body is compiled under its own `SET search_path`, or else under those of th
 
 **Cost.** A schema cannot be renamed while a table with rows has an index whose quoted body needs that name. In PostgreSQL the rename succeeds, and the table's inserts then fail.
 If the argument types are unknown, as in a polymorphic body, every visible overload counts as called. `CREATE FUNCTION` now reads the stored expressions of all tables; not timed.
+A token does not show whether it names a type, so a local variable with the name of a type protects that type too.
 
-**What remains.** The names of types are not compared, because a token does not show whether it names a type, a column or a variable. No fix for that was built. Nor are the paths of sessions known.
+**What remains.** The comparison does not see the row types of tables, names that are built at run time, or the search paths of sessions. A function whose result depends on those is not immutable.
 
-**Tests.** `internal/sql/ddl/testdata/name_rebinding.sql`, and the expected failure `TestHidingATypeOfAQuotedBodyStillGivesAnIndexThatMissesRows`.
+**Test.** `internal/sql/ddl/testdata/name_rebinding.sql`.

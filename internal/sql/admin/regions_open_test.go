@@ -32,19 +32,38 @@ func TestAddedRegionIsNotReadWhileItsNodeCopiesTheGlobalTables(t *testing.T) {
 	})
 }
 
+func loseRegionBeforeOpening(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
+	servertest.Execute(t, connection, "SELECT regionsql.add_region('ap-south')")
+	cluster.StartNode("ap-south")
+	registry := cluster.GetServer(1).Placement().Registry
+	region := registry.Get().FindRegion("ap-south")
+	isHomedInRegion := func(group *topology.Group) bool { return group.Partition.Home == region }
+	for !slices.ContainsFunc(registry.Get().ListGroups(), isHomedInRegion) {
+		time.Sleep(time.Millisecond)
+	}
+	cluster.Kill(registry.Get().ListRegionNodes(region)[0].ID)
+	time.Sleep(10 * time.Second)
+	waitForState(t, connection, "ap-south", "waiting for nodes")
+}
+
 func TestDropOfANeverOpenedRegionNeedsNoLeaderOfItsGroups(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
-		servertest.Execute(t, connection, "SELECT regionsql.add_region('ap-south')")
-		cluster.StartNode("ap-south")
-		registry := cluster.GetServer(1).Placement().Registry
-		region := registry.Get().FindRegion("ap-south")
-		isHomedInRegion := func(group *topology.Group) bool { return group.Partition.Home == region }
-		for !slices.ContainsFunc(registry.Get().ListGroups(), isHomedInRegion) {
-			time.Sleep(time.Millisecond)
+		loseRegionBeforeOpening(t, cluster, connection)
+		servertest.Execute(t, connection, "SET statement_timeout = '1min'")
+		servertest.Execute(t, connection, "SELECT regionsql.drop_region('ap-south')")
+	})
+}
+
+func TestInterruptedDropOfANeverOpenedRegionResumes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
+		loseRegionBeforeOpening(t, cluster, connection)
+		servertest.Execute(t, connection, "SET statement_timeout = '1s'")
+		if _, err := connection.Exec(t.Context(), "SELECT regionsql.drop_region('ap-south')"); err == nil {
+			t.Fatal("the drop ended within 1 s, expected an interruption")
 		}
-		cluster.Kill(registry.Get().ListRegionNodes(region)[0].ID)
-		time.Sleep(10 * time.Second)
-		waitForState(t, connection, "ap-south", "waiting for nodes")
+		cluster.Restart(1)
+		cluster.WaitUntilReady(1)
+		connection = cluster.Connect(1)
 		servertest.Execute(t, connection, "SET statement_timeout = '1min'")
 		servertest.Execute(t, connection, "SELECT regionsql.drop_region('ap-south')")
 	})

@@ -8,11 +8,11 @@ import (
 )
 
 // findRebinding returns the redefinition by which the statement can make a name in a quoted body denote another object,
-// or none. affects is nil if no routine or text search configuration gains or loses a qualified name.
+// or none. affects is nil if no routine, type or text search configuration gains or loses a qualified name.
 func (s *statement) findRebinding() redefinition {
 	getNames := func(catalog *schema.Catalog, oid schema.OID) (names [2]string) {
 		descriptor := catalog.GetDescriptor(oid)
-		if namespace := catalog.GetNamespace(schema.GetCallableNamespace(descriptor)); namespace != nil {
+		if namespace := catalog.GetNamespace(schema.GetBindingNamespace(descriptor)); namespace != nil {
 			names = [2]string{namespace.Name, descriptor.GetObject().Name}
 		}
 		return names
@@ -37,8 +37,11 @@ func (s *statement) findRebinding() redefinition {
 			}
 			// A name that denoted nothing has contributed to no stored result.
 			name := getNames(s.editor.Catalog, oid)[1]
-			hasSameName := func(old schema.NameBinding) bool { return getNames(s.base, old.Object)[1] == name }
-			hadMeaning := slices.ContainsFunc(oldBindings, hasSameName) || pgnames.HasName(pgnames.Function, name)
+			isRoutine := s.editor.GetRoutine(oid) != nil
+			hasSameName := func(old schema.NameBinding) bool {
+				return getNames(s.base, old.Object)[1] == name && isRoutine == (s.base.GetRoutine(old.Object) != nil)
+			}
+			hadMeaning := slices.ContainsFunc(oldBindings, hasSameName) || isRoutine && pgnames.HasName(pgnames.Function, name)
 			return hadMeaning && s.isDenoted(s.editor.Catalog, bindings, oid)
 		})
 	}}

@@ -3,10 +3,11 @@ package schema
 import (
 	"slices"
 
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/types"
 )
 
-// NameBinding states that a name in the quoted body of Caller can denote Object, a routine or a text search
+// NameBinding states that a name in the quoted body of Caller can denote Object, a routine, a type or a text search
 // configuration, while SearchPath is in effect.
 type NameBinding struct {
 	Caller     *Routine
@@ -39,6 +40,7 @@ func (c *Catalog) ListNameBindings(relation *Table, expressions []string) (bindi
 			resolver := &Resolver{Catalog: c, Database: search.database, User: RootRoleOID, SearchPath: path}
 			body := dependencySearch{Catalog: c, database: search.database, hasExecute: search.hasExecute, resolver: resolver}
 			body.visitQuotedText(caller, caller.Body, false)
+			body.visitTypeNames(caller)
 			for _, oid := range body.found {
 				bindings = append(bindings, NameBinding{caller, path, oid})
 			}
@@ -48,7 +50,7 @@ func (c *Catalog) ListNameBindings(relation *Table, expressions []string) (bindi
 }
 
 // listDeclaredPaths returns the path of the SET search_path clause of routine without "$user", and its variant for
-// each role whose namespace has one of the found objects.
+// each role that has a namespace.
 func (s *dependencySearch) listDeclaredPaths(routine *Routine) (paths [][]string) {
 	for _, setting := range routine.Settings {
 		if setting.Name != "search_path" {
@@ -58,19 +60,42 @@ func (s *dependencySearch) listDeclaredPaths(routine *Routine) (paths [][]string
 		index := slices.Index(names, "$user")
 		common := slices.DeleteFunc(names, func(name string) bool { return name == "$user" })
 		paths = append(paths, common)
-		for _, oid := range s.found {
-			name := s.GetNamespace(GetCallableNamespace(s.GetDescriptor(oid))).Name
-			if index >= 0 && s.FindRole(name) != nil {
-				paths = append(paths, slices.Insert(slices.Clone(common), index, name))
+		for _, namespace := range s.ListNamespaces(s.database) {
+			if index >= 0 && s.FindRole(namespace.Name) != nil {
+				paths = append(paths, slices.Insert(slices.Clone(common), index, namespace.Name))
 			}
 		}
 	}
 	return paths
 }
 
-// GetCallableNamespace returns the namespace of a routine or a text search configuration, and zero for any other descriptor.
-func GetCallableNamespace(descriptor Descriptor) OID {
+// visitTypeNames finds the types that the quoted body of caller may name. Outside of a cast, the name of a parameter is none.
+func (s *dependencySearch) visitTypeNames(caller *Routine) {
+	tokens := parse.ListTokens(caller.Body)
+	for i, token := range tokens {
+		qualifier := ""
+		if i >= 2 && tokens[i-1].Is(".") {
+			qualifier = tokens[i-2].Name
+		}
+		isCast := qualifier != "" || i > 0 && (tokens[i-1].Is("::") || tokens[i-1].Is("as"))
+		isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == token.Name })
+		if token.Name == "" || isParameter && !isCast {
+			continue
+		}
+		s.addMatches(caller, qualifier, func(namespace OID) []OID {
+			if found, isUserType := s.FindTypeDescriptor(namespace, token.Name).(*UserType); isUserType {
+				return []OID{found.OID}
+			}
+			return nil
+		})
+	}
+}
+
+// GetBindingNamespace returns the namespace of a possible NameBinding.Object, and zero for any other descriptor.
+func GetBindingNamespace(descriptor Descriptor) OID {
 	switch d := descriptor.(type) {
+	case *UserType:
+		return d.Namespace
 	case *Routine:
 		return d.Namespace
 	case *SearchConfiguration:

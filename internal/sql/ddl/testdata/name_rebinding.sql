@@ -77,3 +77,18 @@ CREATE TEXT SEARCH CONFIGURATION first.words (COPY = simple)
 --> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_word depends on it
 CREATE TEXT SEARCH CONFIGURATION last.words (COPY = simple)
 --> CREATE TEXT SEARCH CONFIGURATION
+
+-- Types. The name of a parameter denotes none.
+CREATE DOMAIN code AS varchar(2); CREATE DOMAIN label AS text;
+  CREATE FUNCTION get_code(label text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = first, public, last AS 'SELECT label::code::text'
+--> CREATE DOMAIN
+CREATE INDEX by_code ON users (get_code(name))
+--> CREATE INDEX
+CREATE DOMAIN first.code AS varchar(1)
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_code depends on it
+DROP DOMAIN code
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_code depends on it
+ALTER DOMAIN code RENAME TO old_code
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_code depends on it
+CREATE DOMAIN last.code AS varchar(1); DROP DOMAIN label; CREATE FUNCTION first.code(jsonb) RETURNS int RETURN 1
+--> CREATE DOMAIN
