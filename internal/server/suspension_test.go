@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,5 +86,39 @@ func TestSuspensionCheckKeepsReadsInTheirRegion(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		servertest.QueryValue[int](t, reader, priceQuery)
 		checkReads("without a neighbour", 0)
+	})
+}
+
+func TestSuspensionCheckEndsWithinUnavailableTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithSuspensionChecks(t)
+		var clients []func()
+		for _, timeout := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
+			for _, query := range []string{
+				priceQuery, "BEGIN; " + priceQuery, "SELECT 1 / (price - 100) FROM prices",
+				"BEGIN; DECLARE c CURSOR FOR " + priceQuery,
+			} {
+				connection := cluster.Connect(9)
+				servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = %d", timeout.Milliseconds()))
+				clients = append(clients, func() {
+					// The first query has its rows and lacks only the check. Later ones find no current replica.
+					for first := time.Now(); time.Since(first) < 8*time.Second; {
+						start := time.Now()
+						_, err := connection.PgConn().Exec(context.Background(), query).ReadAll()
+						if elapsed := time.Since(start); servertest.GetSQLState(err) != pgerror.RegionUnavailable || elapsed > timeout {
+							t.Errorf("%s gave the error %v after %v, expected 58R01 within %v", query, err, elapsed, timeout)
+							return
+						}
+						_, _ = connection.PgConn().Exec(context.Background(), "ROLLBACK").ReadAll()
+					}
+				})
+			}
+		}
+		cluster.Isolate(9)
+		var queries sync.WaitGroup
+		for _, runClient := range clients {
+			queries.Go(runClient)
+		}
+		queries.Wait()
 	})
 }

@@ -75,12 +75,12 @@ func (t *Transport) WaitForClockCheck(ctx context.Context, check ClockCheck, dea
 			return ErrClockCheckVoid
 		} else if err := context.Cause(ctx); err != nil {
 			return err
-		} else if time.Now().After(deadline) {
+		} else if !time.Now().Before(deadline) {
 			return ErrClockCheckTimeout
 		}
 		c.addWaiter(clockCheckWaiter{check, w.completed})
 		if roundTrip := t.maybeProbeClock(); !t.IsClockConfirmed(check) {
-			w.completed.WaitOrCancel(ctx, nil, wait+roundTrip)
+			w.completed.WaitOrCancel(ctx, nil, min(wait+roundTrip, time.Until(deadline)))
 		}
 		c.removeWaiter(w.completed)
 	}

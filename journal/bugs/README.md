@@ -570,3 +570,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [One full disk invalidated a slot](full-disk-invalidates-slot.md) | The node discards only its own copy |
 | [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
+| [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |

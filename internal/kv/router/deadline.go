@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -268,6 +269,18 @@ func (s *Session) WaitForClock(parent context.Context) error {
 		return err
 	}
 	if err = clock.Check(); err != nil {
+		*s.deadline.used = kv.UnavailableTime{} // The statement ends here.
+	}
+	return err
+}
+
+// WaitForClockCheck is that of transport.Transport within the statement's deadline.
+func (s *Session) WaitForClockCheck(ctx context.Context, check transport.ClockCheck) error {
+	s.deadline.expireWaits()
+	startedAt := time.Now()
+	err := s.router.Transport.WaitForClockCheck(ctx, check, startedAt.Add(s.deadline.getRemaining()))
+	s.deadline.addWait(time.Since(startedAt))
+	if errors.Is(err, transport.ErrClockCheckTimeout) {
 		*s.deadline.used = kv.UnavailableTime{} // The statement ends here.
 	}
 	return err

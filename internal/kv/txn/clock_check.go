@@ -13,7 +13,7 @@ func (t *transaction) ConfirmSnapshot(ctx context.Context) error {
 	if t.pollClockCheck() {
 		return nil
 	}
-	switch err := t.gateway.host.Transport.WaitForClockCheck(ctx, t.snapshot.clockCheck, t.calls.GetOutcomeDeadline()); {
+	switch err := t.calls.WaitForClockCheck(ctx, t.snapshot.clockCheck); {
 	case errors.Is(err, transport.ErrClockCheckVoid):
 		return t.fail(newSerializationError("a snapshot of a clock that has since been distrusted"))
 	case errors.Is(err, transport.ErrClockCheckTimeout):

@@ -91,6 +91,9 @@ func (t *Transaction) ConfirmOutcome(err error) error {
 	if !t.HasSnapshot() || err != nil && (errors.Is(err, kv.ErrRestartStatement) || c.Ctx.Err() != nil) {
 		return err
 	}
+	if code := pgerror.GetCode(err); code == pgerror.RegionUnavailable || code == pgerrcode.StatementCompletionUnknown {
+		return err // It reveals no data, and has used up the statement's timeout.
+	}
 	return cmp.Or(c.Txn.ConfirmSnapshot(c.Ctx), err)
 }
 
