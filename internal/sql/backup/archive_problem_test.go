@@ -3,12 +3,20 @@ package backup_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/backup"
 	"regionsql/internal/testutil"
 )
 
@@ -35,20 +43,55 @@ func TestFailingArchiveIsAProblemUntilItHasCaughtUp(t *testing.T) {
 	})
 }
 
+// Each attempt takes a minute, and the next one starts at once.
 func TestArchiveReportsThatOnlyItsBaseBackupFails(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		connection, directory := servertest.Start(t, singleNode).Connect(1), t.TempDir()
+		location := newLocation(t) // It is deleted after the cluster has stopped writing.
+		connection := servertest.Start(t, singleNode).Connect(1)
 		servertest.Execute(t, connection, "CREATE TABLE notes AS SELECT 1 AS id")
-		location := &jobspb.Location{Url: "file://" + directory}
-		startArchive(t, connection, location, time.Hour, time.Minute)
-		waitForPeriods(t, location, 1)
-		chains, err := filepath.Glob(filepath.Join(directory, "bases", "*"))
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(chains[0], "1"), nil, 0o600))
+		backup.StoreHooks.Store(location.Url, func(name string) error {
+			if !isDataFile(name) || ctxtime.Sleep(t.Context(), time.Minute) != nil {
+				return nil
+			}
+			return pgerror.New(pgerrcode.IOError, "access denied")
+		})
+		startArchive(t, connection, location, time.Hour, time.Hour)
 		time.Sleep(2 * time.Minute)
-		for range 30 {
-			time.Sleep(time.Second)
-			expectTrue(t, connection, `SELECT bool_or(last_error IS NOT NULL) FROM regionsql.jobs WHERE kind IN ('archive', 'backup')`)
+		for range 12 {
+			time.Sleep(10 * time.Second)
+			expectTrue(t, connection, "SELECT count(*) > 0 FROM regionsql.jobs WHERE last_error LIKE '%access denied%'")
+		}
+	})
+}
+
+func TestArchiveStartsNoChainDuringARecovery(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		location, cluster := newLocation(t), servertest.Start(t, threeRegions)
+		operator := cluster.Connect(1)
+		servertest.Execute(t, operator, "CREATE TABLE notes WITH (home_region = 'eu-west') AS SELECT 1 AS id")
+		startArchive(t, operator, location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		group := servertest.QueryValue[clusterid.GroupID](t, operator, "SELECT group_id FROM regionsql.ranges")
+		cluster.Kill(3)
+		time.Sleep(10 * time.Second)
+		replacement := cluster.StartNode("eu-west")
+		time.Sleep(10 * time.Second)
+		// The loss of the replacement interrupts the first run after its fence.
+		options := servertest.RecoverOptions{Name: "eu-west", AcceptsDataLoss: true}
+		var firstRun sync.WaitGroup
+		firstRun.Go(func() { _, _ = cluster.Recover(t.Context(), 1, options) })
+		for !cluster.GetServer(1).Placement().Registry.Get().IsFenced(group) {
+			time.Sleep(time.Millisecond)
+		}
+		cluster.Isolate(replacement)
+		time.Sleep(20 * time.Second)
+		cluster.Network.Heal()
+		firstRun.Wait()
+		time.Sleep(10 * time.Second)
+		_, err := cluster.Recover(t.Context(), 1, options)
+		testutil.RequireNoError(t, err)
+		if count := strings.Count(waitForPeriods(t, location, 2), "Gap after"); count != 1 {
+			t.Errorf("the archive has %d gaps, expected 1", count)
 		}
 	})
 }

@@ -462,9 +462,7 @@ func TestRecoveryStartsANewChain(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				recoverFromLoss(t, source, name)
 				description := waitForPeriods(t, location, 2)
-				if strings.Count(description, "Gap after") > 3 {
-					t.Errorf("the status has more gaps than recoveries:\n%s", description)
-				} else if !strings.Contains(description, "recovered") {
+				if !strings.Contains(description, "recovered") {
 					t.Errorf("the status %q does not name the recovery", description)
 				}
 				servertest.Execute(t, source.Connect(1), "INSERT INTO notes VALUES (2); INSERT INTO prices VALUES (2)")
