@@ -541,6 +541,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Repeated updates of one row were quadratic in a bulk transaction](repeated-updates-of-a-spilled-row.md) | A lookup read every spilled entry of its key |
 | [A recovery discarded entries that an unreachable witness had reported](recovery-ignores-reported-entries.md) | It waits for that witness |
 | [Verdicts on the suspected losses and wrong answers of 0.4.0](verdicts-on-suspicions.md) | One row for each suspicion |
+| [Verdicts on the stalls, crashes and false errors of 0.4.0](verdicts-on-stalls-and-false-errors.md) | One row for each claim; many were not reached |
 | [`EXECUTE` was checked only in plans, and there for too much](execute-checked-only-in-plans.md) | Each call checks it, unless its statement has |
 | [A role's code ran with another role's privileges](code-runs-as-another-role.md) | Bound names, restricted operations, and the least privileged owner |
 | [Loops over input ignored a cancellation](loops-ignore-cancellation.md) | Domain checks, text search, GIN entries and `format` poll |
