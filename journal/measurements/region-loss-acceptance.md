@@ -11,9 +11,13 @@ global or region-durable commit. `regionsql sim region-loss` checks the same wit
 | `TestPermanentLoss`, 652 seeds | b22d723d and 2a8359db | 3 failed |
 | `TestSimulation`, 200 seeds with the shop | b7cff151 | 3 hung |
 | `sim region-loss`, 19 runs at 100 checkouts a second | 943865ff | 18 passed |
+| `sim region-loss --reboot`, seeds 1 to 20 at that rate, on three shared cores; the even ones region-durable | 470fb823 | All passed, and none lost a region-durable order |
+| `sim region-loss`, seeds 21 to 24 at that rate, together on eight cores | c17734e9 | Three passed, each with the certificate. Seed 22 failed |
 
-In the other run, at a load average of 120, the query of `regionsql.ranges` that chooses a standby exceeded its 5 s beside a move and a rewrite. The run ended before
-its recovery. The cause is unknown.
+In the failed run of 943865ff, at a load average of 120, the query of `regionsql.ranges` that chooses a standby exceeded its 5 s beside a move and a rewrite. The run ended before
+its recovery. The cause is unknown. Seed 22 failed the same way: that query took 5.2 s beside moves, in a region whose commits then took up to 4 s.
+
+A reboot is an accepted reason for withholding the certificate, and withheld it in 18 of the 20 runs. So only runs without `--reboot` test that requirement. None of the 20 needed a recovery of the global group.
 
 ## Bugs of the system
 
