@@ -108,6 +108,7 @@ type window struct {
 	startedAt     time.Time
 	endedCount    int
 	totalDuration time.Duration
+	reservedTime  time.Duration
 
 	// ticks is a ring of the latest ticks.
 	ticks     [maxRateTickCount]tickSummary
@@ -143,7 +144,7 @@ func (w *window) recordCall(result CallResult) {
 }
 
 // recordReservation takes the time for which an admitted transaction has had a part of the window without a call.
-func (w *window) recordReservation(duration time.Duration) { w.totalDuration += duration }
+func (w *window) recordReservation(duration time.Duration) { w.reservedTime += duration }
 
 func (w *window) countLateTicks() int {
 	return max(w.fastest.lateTickCount, w.service.lateTickCount, w.log.lateTickCount)
@@ -202,11 +203,11 @@ func (w *window) summarizeTick(localDelay time.Duration, now time.Time) {
 	ratio := min(1, toleratedMeanDelay.Seconds()/max(w.service.delay, 1).Seconds(), maxLogDelay.Seconds()/max(w.log.delay, 1).Seconds())
 	toleratedTime = max(min(toleratedTime, time.Duration(ratio*float64(w.totalDuration))), 0)
 	w.tickIndex = (w.tickIndex + 1) % maxRateTickCount
-	w.ticks[w.tickIndex] = tickSummary{now.Sub(w.startedAt), toleratedTime}
+	w.ticks[w.tickIndex] = tickSummary{now.Sub(w.startedAt), toleratedTime + time.Duration(ratio*float64(w.reservedTime))}
 	if w.endedCount > 0 {
 		w.meanDuration = w.totalDuration / time.Duration(w.endedCount)
 	}
-	w.startedAt, w.endedCount, w.totalDuration = now, 0, 0
+	w.startedAt, w.endedCount, w.totalDuration, w.reservedTime = now, 0, 0, 0
 }
 
 // computeLimit uses the highest mean over the latest ticks, because calls end in batches, and a stall may be over.

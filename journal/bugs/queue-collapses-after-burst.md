@@ -10,8 +10,10 @@ In the same test, on three cores, the queue served 2,400 to 3,300 a second durin
 Plain `FOR UPDATE` had two further causes. A waiter's page had one stored row, so each job that the others deleted cost it a request, and each request validated all its earlier pages.
 The leader now extends an empty page. And each validation visited all deleted rows, whose spans it now skips.
 
-**Remaining.** Without `SKIP LOCKED`, each dequeue still tries every waiter again.
+Each dequeue also repeated the scan of every waiter. Now one scans, and the others with its span go straight to the queue of its first row. With 1,600 workers on two shared cores, that took 44 dequeues a second to 123, against about 600 with 16.
+
+**Remaining.** Without `SKIP LOCKED`, each dequeue still moves every waiter, and none is refused, since a row's queue is too short-lived to count as overloaded.
 
 **Cost.** After a scan has passed many locked rows, the next few of that group fetch up to 4,096 stored rows that they may not need.
 
-**Tests.** `TestLockingScanPassesDeletedRowsInFewRequests`, `TestSkipLockedPassesManyRowsInFewRequestsAndLocksNoSurplusRow`, `TestDequeueVisitsFewDeletedRows`.
+**Tests.** `TestLockingScanPassesDeletedRowsInFewRequests`, `TestSkipLockedPassesManyRowsInFewRequestsAndLocksNoSurplusRow`, `TestDequeueVisitsFewDeletedRows`, `TestWaitersOfADequeuedRowShareOneScan`.

@@ -30,7 +30,7 @@ run_sql() {
 pin_nodes() {
   local index=0 pid cores
   for pid in $(jq '.nodes[].pid' "$cluster"); do # The first three are in us-east.
-    index=$((index + 1)) cores=4-
+    index=$((index + 1)) cores=$([[ $1 == sale ]] && echo 2- || echo 4-)
     ((index > 3)) || cores=$([[ $1 == sale ]] && echo 1 || echo $index)
     taskset -apc "$(cut -d, -f"$cores" <<<"$server_cores")" "$pid" >/dev/null
   done

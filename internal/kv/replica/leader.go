@@ -28,6 +28,7 @@ type Leader struct {
 	log         proposalLog
 	// commitWaits is sorted by timestamp.
 	commitWaits []commitWait
+	blockedScan blockedScan
 }
 
 // BeginLeadership is the shared part of Machine.StartLeading.
@@ -183,8 +184,9 @@ func (s *State) MaybeRevokeLocks(txn protocol.TxnID) {
 // ResumeLockWaiters tries again the requests that a step has unblocked, each at a new readTime. It revokes the
 // locks of deadlock victims itself: waiting for their gateways would cost a round trip for each.
 func (s *State) ResumeLockWaiters(readTime func() Instant) {
-	locks := &s.Leader.Locks
+	leader, locks := s.Leader, &s.Leader.Locks
 	for locks.HasResumable() {
+		leader.blockedScan = blockedScan{isResuming: true}
 		now := readTime().Timestamp
 		for _, victim := range locks.TakeVictims() {
 			s.MaybeRevokeLocks(victim)
@@ -193,4 +195,5 @@ func (s *State) ResumeLockWaiters(readTime func() Instant) {
 			waiting.(Operation).Resume(readTime())
 		}
 	}
+	leader.blockedScan = blockedScan{}
 }

@@ -51,6 +51,9 @@ func (r *Read) ReadWithLocks(precedence Precedence, now hlc.Timestamp) {
 }
 
 func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult {
+	if r.maybeWaitBehindBlockedScan(precedence, now) {
+		return ReadResult{State: awaitsLock}
+	}
 	s, request := r.State, r.Request
 	probe := r.newProbe(now)
 	refusal := r.checkReadable(&probe, now)
@@ -81,12 +84,14 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	if r.response.Status != protocol.OK {
 		return ReadResult{Response: r.response}
 	}
+	firstRow := r.findFirstRow()
 	conflict := r.acquireLocks(owner, probe.Columns, precedence)
 	if conflict != nil {
 		if request.LockRows == kv.LockNoWait {
 			blocker := s.Leader.Locks.FindBlocker(owner, conflict)
 			return ReadResult{Response: &protocol.Response{Status: protocol.Blocked, Blocker: blocker}}
 		}
+		r.recordBlockedScan(firstRow)
 		r.BeginWait(protocol.LockWait)
 		r.Wait(owner, conflict, r)
 		return ReadResult{State: awaitsLock}
