@@ -11,4 +11,6 @@ appear slow, and each new leader restarted the staged transactions.
 
 **Tests.** `TestGlobalLoadFollowsASlowNetwork`, in which the load and all five readers got `58R01` before. `TestGlobalLoadDoesNotWaitForAFailedNode` bounds the cost of a failed node.
 
+**Measured** twice on those 15 nodes: none of 4,696 and 4,511 reads failed. The restore took 64 and 62 s instead of 26 s, so it leaves over half of that network unused.
+
 **Remaining.** A transaction of under 4 MiB is one log entry. The pacer delays what follows it, but cannot divide it. The run on 300 nodes was not repeated.
