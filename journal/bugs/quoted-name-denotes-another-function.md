@@ -16,7 +16,9 @@ Each body is compiled under its own `SET search_path`, or else under those of th
 
 **Cost.** A schema cannot be renamed while a table with rows has an index whose quoted body needs that name. In PostgreSQL the rename succeeds, and the table's inserts then fail.
 If the argument types are unknown, as in a polymorphic body, every visible overload counts as called. `CREATE FUNCTION` now reads the stored expressions of all tables; not timed.
-A token does not show whether it names a type, so a local variable with the name of a type protects that type too.
+An identifier counts as a type only where the grammar allows one, judged by its neighboring tokens. So an alias without `AS` still protects a type of its name.
+At first every identifier counted. A model found, by comparing migrations with PostgreSQL and 0.4.0, that a variable `status` then prevented the renaming of an enum `status`.
+The first rule also missed the cast in `email::email`, where a parameter has the type's name, because `::` is two tokens.
 
 **What remains.** The comparison does not see the row types of tables, names that are built at run time, or the search paths of sessions. A function whose result depends on those is not immutable.
 

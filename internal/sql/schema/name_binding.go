@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/types"
@@ -69,7 +70,7 @@ func (s *dependencySearch) listDeclaredPaths(routine *Routine) (paths [][]string
 	return paths
 }
 
-// visitTypeNames finds the types that the quoted body of caller may name. Outside of a cast, the name of a parameter is none.
+// visitTypeNames finds the types that the quoted body of caller may name.
 func (s *dependencySearch) visitTypeNames(caller *Routine) {
 	tokens := parse.ListTokens(caller.Body)
 	for i, token := range tokens {
@@ -77,9 +78,7 @@ func (s *dependencySearch) visitTypeNames(caller *Routine) {
 		if i >= 2 && tokens[i-1].Is(".") {
 			qualifier = tokens[i-2].Name
 		}
-		isCast := qualifier != "" || i > 0 && (tokens[i-1].Is("::") || tokens[i-1].Is("as"))
-		isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == token.Name })
-		if token.Name == "" || isParameter && !isCast {
+		if token.Name == "" || qualifier == "" && !mayNameType(tokens, i, caller) {
 			continue
 		}
 		s.addMatches(caller, qualifier, func(namespace OID) []OID {
@@ -89,6 +88,30 @@ func (s *dependencySearch) visitTypeNames(caller *Routine) {
 			return nil
 		})
 	}
+}
+
+// expressionKeywords are the words, besides the reserved keywords of SQL, that precede an expression or a variable in PL/pgSQL.
+var expressionKeywords = strings.Fields("begin between by declare elsif foreach if loop return while")
+
+// mayNameType reports whether tokens[index], an unqualified identifier in the body of caller, is where the grammar allows a
+// type: in a cast, before a literal or modifiers, or after the name of a declared variable or column.
+func mayNameType(tokens []parse.Token, index int, caller *Routine) bool {
+	var previous, next parse.Token
+	if index > 0 {
+		previous = tokens[index-1]
+	}
+	if index+1 < len(tokens) {
+		next = tokens[index+1]
+	}
+	switch {
+	case previous.Is(":") || next.IsString || next.Is("("):
+		return true
+	case previous.Is("as"):
+		return next.Is(")") || next.Is("[") || next.Is("array")
+	}
+	isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == tokens[index].Name })
+	followsKeyword := previous.Is(previous.Name) && (types.Keywords[previous.Name] == 'R' || slices.Contains(expressionKeywords, previous.Name))
+	return previous.Name != "" && !followsKeyword && !isParameter
 }
 
 // GetBindingNamespace returns the namespace of a possible NameBinding.Object, and zero for any other descriptor.

@@ -92,3 +92,36 @@ ALTER DOMAIN code RENAME TO old_code
 --> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_code depends on it
 CREATE DOMAIN last.code AS varchar(1); DROP DOMAIN label; CREATE FUNCTION first.code(jsonb) RETURNS int RETURN 1
 --> CREATE DOMAIN
+
+-- Neither does a variable, an alias or a column.
+CREATE TYPE status AS ENUM ('new'); CREATE DOMAIN item AS text; CREATE DOMAIN declared AS text; CREATE DOMAIN field AS text;
+  CREATE DOMAIN converted AS text; CREATE DOMAIN prefix AS text
+--> CREATE TYPE
+CREATE FUNCTION get_status(label text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+  DECLARE status text; other CONSTANT declared := CAST(label AS converted);
+  BEGIN
+    status := (SELECT status FROM (SELECT item AS item FROM unnest(ARRAY[other]) item) items, jsonb_to_record('{}') AS x(value field));
+    IF status IS NULL THEN RETURN prefix 'a' || status; END IF;
+    RETURN status;
+  END $$
+--> CREATE FUNCTION
+CREATE INDEX by_status ON users (get_status(name))
+--> CREATE INDEX
+ALTER TYPE status RENAME TO old_status; CREATE TYPE status AS ENUM ('paid'); DROP TYPE status; DROP DOMAIN item
+--> ALTER TYPE
+DROP DOMAIN declared
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_status depends on it
+DROP DOMAIN field
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_status depends on it
+DROP DOMAIN converted
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_status depends on it
+DROP DOMAIN prefix
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_status depends on it
+
+-- A cast names a type even if a parameter has its name.
+CREATE DOMAIN email AS varchar(2); CREATE FUNCTION get_email(email text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT email::email::text'
+--> CREATE DOMAIN
+CREATE INDEX by_email ON users (get_email(name))
+--> CREATE INDEX
+DROP DOMAIN email
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_email depends on it
