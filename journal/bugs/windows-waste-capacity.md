@@ -8,6 +8,7 @@
 | --- | --- | --- |
 | An idle global leader had a mean delay of 90 to 100 ms | A global commit's replication counted as queueing, of which 50 ms are tolerated nearby and 150 from afar | Requests are listed by what they wait for, and an unlisted one gives no sample |
 | 500 holds under way at a row's leader, while the global window admitted 30 commits | The commit was refused after the home region had logged its hold | The first write to another region waits for both leaders |
+| Refusals of a sale had a median of 302 ms and a p99 of 1,352 | Probably a window that began after the hold refused the commit | A transaction does not wait for a group in which it has locks, or for the global leader after a remote hold |
 | 3% of a gateway's time sent aborts of refused dequeues | A group was recorded as locked before the admission | It is recorded afterwards |
 | 384 calls in a window of 48, and 798 in one of 67 | An admitted transaction did not count until it sent its call, which took 100 ms on a busy gateway | An admission reserves a call, for at most 500 ms |
 | 40,000 refusals a second saturated the buyers' gateways, whose windows then stayed empty | Refusals made each pass long, so the quota shrank, which made more refusals | The quota stays above an eighth of the refusals, and further refusals wait for 400 ms |
@@ -18,4 +19,4 @@
 **Cost.** Clients that retry at once get their refusals after 400 ms. A transaction that locks a remote row and then rolls back has waited for the global leader in vain.
 
 **Tests.** `TestReplicationOfGlobalCommitsIsNoOverload`, `TestOverloadedGlobalLeaderRefusesBeforeTheFirstRemoteWrite`, `TestAdmittedTransactionFillsTheWindowBeforeItsCall`,
-`TestClientsThatRetryAtOnceDoNotDisplaceAdmissions`, `TestRefusedLockingReadLeavesNothingToAbort`, `TestScanThatSkipsManyRowsReusesItsBuffer`. [The results](../design/admission-control.md#results).
+`TestOverloadThatBeginsAfterARemoteHoldDoesNotRefuseItsTransaction`, `TestClientsThatRetryAtOnceDoNotDisplaceAdmissions`, `TestRefusedLockingReadLeavesNothingToAbort`, `TestScanThatSkipsManyRowsReusesItsBuffer`. [The results](../design/admission-control.md#results).

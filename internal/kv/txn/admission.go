@@ -10,7 +10,8 @@ import (
 )
 
 // A transaction waits for an overloaded destination before its first request to that. It has sent no prepare by then,
-// so a refusal commits nothing.
+// so a refusal commits nothing. It does not wait for a group in which it has locks or holds: that refusal would come late,
+// and waste the group's work.
 
 // admitReads precedes the calls of a read batch, whose replicas have been picked.
 func (t *transaction) admitReads(ctx context.Context, calls []*readCall) error {
@@ -33,7 +34,7 @@ func (t *transaction) admitReads(ctx context.Context, calls []*readCall) error {
 		}
 		destination := c.GetDestination()
 		isServedHere := c.IsLocalOnly || destination == leader && t.gateway.router.FindLeader(c.Group) == t.gateway.host.Node
-		if isServedHere && !c.read.TakesLocks() {
+		if isServedHere && !c.read.TakesLocks() || t.attempts.HasLocksIn(c.Group) {
 			continue
 		}
 		var key []byte
@@ -64,7 +65,11 @@ func (t *transaction) admitWrite(ctx context.Context, key []byte) error {
 	if !t.mayWaitForAdmission() {
 		return nil
 	}
-	if err := t.waitForLeader(ctx, key); err != nil {
+	group := t.gateway.router.RouteKey(key)
+	if t.attempts.HasLocksIn(group) {
+		return nil
+	}
+	if err := t.admission.WaitForDestination(ctx, admission.DestinationID{Group: group}, key); err != nil {
 		return err
 	}
 	return t.maybeWaitForGlobalLeader(ctx, key)
@@ -79,24 +84,22 @@ func (t *transaction) maybeWaitForGlobalLeader(ctx context.Context, key []byte) 
 	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: clusterid.GlobalGroup}, key)
 }
 
-func (t *transaction) waitForLeader(ctx context.Context, key []byte) error {
-	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: t.gateway.router.RouteKey(key)}, key)
-}
-
 // admitCommit precedes the first prepare.
 func (t *transaction) admitCommit(ctx context.Context) error {
 	if !t.mayWaitForAdmission() {
 		return nil
 	}
-	isGlobal := t.isGlobalTxn()
+	isGlobal, hasPassedGlobalLeader := t.isGlobalTxn(), false
 	for _, write := range t.writes.entries[:min(len(t.writes.entries), maxRetainedEntries)] {
-		if kvkey.GetPartition(write.Key).Home == clusterid.GlobalHome {
+		if home := kvkey.GetPartition(write.Key).Home; home == clusterid.GlobalHome {
 			isGlobal = true
-		} else if err := t.waitForLeader(ctx, write.Key); err != nil {
+		} else if group := t.gateway.router.RouteKey(write.Key); t.attempts.HasLocksIn(group) {
+			hasPassedGlobalLeader = hasPassedGlobalLeader || home != t.gateway.host.Region
+		} else if err := t.admission.WaitForDestination(ctx, admission.DestinationID{Group: group}, write.Key); err != nil {
 			return err
 		}
 	}
-	if !isGlobal {
+	if !isGlobal || hasPassedGlobalLeader {
 		return nil
 	}
 	return t.admission.WaitForDestination(ctx, admission.DestinationID{Group: clusterid.GlobalGroup}, nil)

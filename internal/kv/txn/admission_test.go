@@ -69,17 +69,22 @@ func TestGlobalCommitIsRefusedBeforeItsPrepares(t *testing.T) {
 	runFollowerCluster(t, func(c *testCluster) {
 		gateway := admissiontest.StartOverloadedGateway(c, admission.DestinationID{Group: clusterid.GlobalGroup})
 		writer := c.beginAdmitted(5, gateway)
-		c.expectCode(writer.runStatement(func() error { return writer.Put(newKey(kvkey.Partition{}, "global"), newRow(2), kvrow.AllColumns) }), "")
+		for _, key := range [][]byte{leasedKey, newKey(kvkey.Partition{}, "global")} {
+			c.expectCode(writer.runStatement(func() error { return writer.Put(key, newRow(2), kvrow.AllColumns) }), "")
+		}
 		c.expectCode(writer.tryCommit(), "53000")
-
-		// This one began before the overload.
-		gateway = admissiontest.StartGateway(c, time.Second)
-		buyer := c.beginAdmitted(5, gateway)
-		buyer.reserve(leasedKey, 1)
-		admissiontest.FillWindows(gateway, admission.DestinationID{Group: clusterid.GlobalGroup})
-		c.expectCode(buyer.tryCommit(), "53000")
 		expectEqual(c, "value after the refusal", c.read(1, leasedKey), 1)
 		c.beginAdmitted(follower, gateway).put(leasedKey, 2).commit()
+	})
+}
+
+func TestOverloadThatBeginsAfterARemoteHoldDoesNotRefuseItsTransaction(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		gateway := admissiontest.StartGateway(c, time.Second)
+		buyer := c.beginAdmitted(5, gateway)
+		buyer.reserve(leasedKey, 1)
+		admissiontest.FillWindows(gateway, admission.DestinationID{Group: clusterid.GlobalGroup}, admission.DestinationID{Group: groupA})
+		buyer.put(newKey(partitionA, "other"), 1).commit()
 	})
 }
 
