@@ -1,0 +1,8 @@
+#!/usr/bin/python3
+# Depends on timing.
+"""The shop at four times its capacity should keep 80% of that, with refusals within 500 ms at p99."""
+import sys
+sys.dont_write_bytecode = True
+from overload import *
+
+run_test(lambda: misses_overload_goals("shop", "local checkout", 150), region_count=1)
