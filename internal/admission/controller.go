@@ -48,8 +48,8 @@ type Resource struct {
 type Controller struct {
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
-	// isSustained is that of the current overload's backlogTracker.
-	isSustained atomic.Bool
+	// isSustained and hasBacklog are those of localLoad.
+	isSustained, hasBacklog atomic.Bool
 	// queueDelay is the latest measurement of the current overload, in nanoseconds.
 	queueDelay  atomic.Int64
 	waiterAdded chan struct{}
@@ -79,10 +79,12 @@ func (c *Controller) Run(ctx context.Context, resource Resource) {
 type localLoad struct {
 	queueDelay  time.Duration
 	isSustained bool
+	// hasBacklog is set if transactions have had to wait for them lately.
+	hasBacklog bool
 }
 
 func (c *Controller) getLoad() localLoad {
-	return localLoad{time.Duration(c.queueDelay.Load()), c.isSustained.Load()}
+	return localLoad{time.Duration(c.queueDelay.Load()), c.isSustained.Load(), c.hasBacklog.Load()}
 }
 
 func (r *Resource) isSaturated() bool { return r.IsSaturated != nil && r.IsSaturated() }
@@ -108,11 +110,12 @@ func (c *Controller) confirmOverload(ctx context.Context, resource *Resource, st
 func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 	sizer, queueDelay := newQuotaSizer(resource), targetQueueDelay
 	for backlog := (backlogTracker{lastBacklogAt: time.Now()}); ; {
-		waiterCount, refusalCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())
+		waiterCount := c.startPass(sizer.getQuota(), &backlog, queueDelay, queueDelay > targetQueueDelay && resource.isSaturated())
 		c.isSustained.Store(backlog.isSustained)
+		c.hasBacklog.Store(waiterCount > 0 || backlog.isSustained)
 		queueDelay = resource.MeasureQueueDelay()
 		c.queueDelay.Store(int64(queueDelay))
-		sizer.recordPass(queueDelay, waiterCount > 0, refusalCount)
+		sizer.recordPass(queueDelay, waiterCount > 0)
 		if waiterCount > 0 {
 			continue
 		}
@@ -128,16 +131,16 @@ func (c *Controller) runOverload(ctx context.Context, resource *Resource) {
 }
 
 // startPass renews the quota, and admits waiters with it. Unless queueDelay is 0, it refuses those that have waited too long.
-func (c *Controller) startPass(quota int, backlog *backlogTracker, queueDelay time.Duration, isSaturated bool) (leftOverCount, refusalCount int) {
+func (c *Controller) startPass(quota int, backlog *backlogTracker, queueDelay time.Duration, isSaturated bool) (leftOverCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.quota = quota - c.queue.admitWaiters(quota, backlog.isSustained, nil)
 	leftOverCount = c.queue.count
 	backlog.recordPass(&c.queue, isSaturated)
 	if queueDelay > 0 {
-		refusalCount = c.queue.refuseWaiters(quota*refusalsPerAdmission, backlog.isSustained, true, errOverloaded)
+		c.queue.refuseWaiters(quota*refusalsPerAdmission, backlog.isSustained, true, errOverloaded)
 	}
-	return leftOverCount, refusalCount
+	return leftOverCount
 }
 
 func (c *Controller) tryEndOverload() bool {

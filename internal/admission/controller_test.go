@@ -173,7 +173,7 @@ func TestQuotaIsBoundedAndShrinksOnlyAfterConsecutiveLatePasses(t *testing.T) {
 		{[]time.Duration{latePass}, true, 1},
 	} {
 		for _, pass := range slices.Repeat(phase.passes, 100) {
-			sizer.recordPass(pass, phase.hasBacklog, 0)
+			sizer.recordPass(pass, phase.hasBacklog)
 		}
 		if quota := sizer.getQuota(); quota != phase.expectedScale*getBaseQuota() {
 			t.Errorf("quota %d after the passes of %+v, with a base of %d", quota, phase, getBaseQuota())
@@ -214,8 +214,8 @@ func TestClientsThatRetryAtOnceDoNotDisplaceAdmissions(t *testing.T) {
 		admittedWork.Store(0)
 		time.Sleep(4 * time.Second)
 		cancel()
-		if share := time.Duration(admittedWork.Load()).Seconds() / 4; share < 0.3 {
-			t.Errorf("admitted transactions had %.2f of the processors, expected at least 0.3", share)
+		if share := time.Duration(admittedWork.Load()).Seconds() / 4; share < 0.7 {
+			t.Errorf("admitted transactions had %.2f of the processors, expected at least 0.7", share)
 		}
 		running.Wait()
 	})
@@ -256,23 +256,26 @@ func TestWaitEndsWithItsContext(t *testing.T) {
 	})
 }
 
-func TestEarlyRefusalsPerPassAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller, backlog := NewController(), &backlogTracker{isSustained: true}
-		for range 10 * getBaseQuota() {
-			controller.queue.push(Read, time.Now().Add(-maxSustainedTimeout), nil)
-		}
-		for _, expected := range []int{(9 - refusalsPerAdmission) * getBaseQuota(), 0} {
-			if controller.startPass(getBaseQuota(), backlog, passDuration, true); controller.CountWaiters() != expected {
-				t.Errorf("%d waiters remain, expected %d", controller.CountWaiters(), expected)
+func TestRefusalsPerPassAreBounded(t *testing.T) {
+	for wait, expectedQuotas := range map[time.Duration]int{
+		maxSustainedTimeout: refusalsPerAdmission, burstTimeout: maxRefusalsPerAdmission,
+		maxPostponedTimeout: refusalsPerAdmission, maxPostponedTimeout + 1: 9,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			controller := NewController()
+			for range 10 * getBaseQuota() {
+				controller.queue.push(Read, time.Now().Add(-wait), nil)
 			}
-			time.Sleep(passDuration)
-		}
-	})
+			controller.startPass(getBaseQuota(), &backlogTracker{isSustained: true}, passDuration, true)
+			if count, expected := controller.CountWaiters(), (9-expectedQuotas)*getBaseQuota(); count != expected {
+				t.Errorf("after %v, %d waiters remain, expected %d", wait, count, expected)
+			}
+		})
+	}
 }
 
 func TestSuddenExcessIsRefusedWithinTheBurstTimeout(t *testing.T) {
-	for _, load := range []float64{2, 4} {
+	for _, load := range []float64{2, 1 + maxRefusalsPerAdmission} {
 		runOnOverloadedNode(t, func(t *testing.T, n *node) {
 			if reads := n.offerLoad(100, [classCount]float64{Read: load})()[Read]; reads.refusedCount == 0 || reads.maxWait > burstTimeout {
 				t.Errorf("at %g times the capacity: %+v", load, reads)

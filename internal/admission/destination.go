@@ -130,7 +130,7 @@ func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.expireReservationsLocked()
-	d.window.endTick(load.queueDelay, d.callCount, d.queue.count > 0 && d.window.limit == d.getLimitLocked())
+	d.window.endTick(load, d.callCount, d.queue.count > 0 && d.window.limit == d.getLimitLocked())
 	d.isLimited.Store(d.window.limit > 0)
 	d.hasStandingQueue.Store(d.window.limit > 0 && d.window.hasStandingQueue())
 	if d.window.limit == 0 && d.queue.count == 0 {

@@ -34,12 +34,16 @@ const (
 	burstTimeout     = 400 * time.Millisecond
 	sustainedTimeout = 50 * time.Millisecond
 
-	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals. A waiter that is not yet
-	// refused costs nothing, so further ones wait until maxSustainedTimeout. While the gateway's processors have a queue,
-	// those beyond maxRefusalsPerAdmission wait until burstTimeout.
-	refusalsPerAdmission    = 1
-	maxRefusalsPerAdmission = 8
-	maxSustainedTimeout     = 200 * time.Millisecond
+	// A waiter that is not yet refused costs nothing, so beyond refusalsPerAdmission they wait until maxSustainedTimeout.
+	refusalsPerAdmission = 1
+	maxSustainedTimeout  = 200 * time.Millisecond
+
+	// A refusal costs a fifth of a short transaction, so prompt refusals of a large excess would leave none for admitted
+	// work. While the gateway's processors have a queue, each admission allows maxRefusalsPerAdmission, and only
+	// refusalsPerAdmission once waits exceed lateRefusalTime. Other waiters stay until maxPostponedTimeout.
+	maxRefusalsPerAdmission = 2
+	lateRefusalTime         = 2 * burstTimeout
+	maxPostponedTimeout     = 3 * time.Second
 )
 
 var keySeed = maphash.MakeSeed()
@@ -106,30 +110,35 @@ func (q *fairQueue) admitWaiters(maxCount int, isSustained bool, reserve func(*r
 }
 
 // refuseWaiters refuses those that have waited too long. Up to maxEarlyCount of them have the short timeout of a sustained
-// backlog. While there are waiters for hot rows, only those have it. It returns the number of refusals.
-func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained, isGatewayBusy bool, refusal error) (count int) {
-	now, hasHotRows := time.Now(), len(q.waiters[hotRow]) > 0
-	if !isSustained {
+// backlog. While there are waiters for hot rows, only those have it.
+func (q *fairQueue) refuseWaiters(maxEarlyCount int, isSustained, isGatewayBusy bool, refusal error) {
+	now, hasHotRows, maxTimeout := time.Now(), len(q.waiters[hotRow]) > 0, burstTimeout
+	if isSustained {
+		maxTimeout = maxSustainedTimeout
+	} else {
 		maxEarlyCount = 0
 	}
-	for q.refusalCredit = min(q.refusalCredit, q.count); q.count > 0; count++ {
-		maxTimeout := burstTimeout
-		if isSustained && (q.refusalCredit > 0 || !isGatewayBusy) {
-			maxTimeout = maxSustainedTimeout
-		}
+	q.refusalCredit = min(q.refusalCredit, q.count)
+	for count := 0; q.count > 0; count++ {
 		class, arrival := q.findOldest()
+		if isGatewayBusy && q.refusalCredit == 0 && now.Sub(arrival) <= maxPostponedTimeout {
+			return
+		}
 		if now.Sub(arrival) <= maxTimeout {
 			if hot := q.waiters[hotRow]; len(hot) > 0 {
 				class, arrival = hotRow, hot[0].arrival
 			}
 			if count >= maxEarlyCount || now.Sub(arrival) <= sustainedTimeout || hasHotRows && class != hotRow {
-				break
+				return
 			}
 		}
 		q.popOldest(class).decide(refusal)
-		q.refusalCredit = max(q.refusalCredit-1, 0)
+		cost := 1
+		if now.Sub(arrival) > lateRefusalTime {
+			cost = maxRefusalsPerAdmission / refusalsPerAdmission
+		}
+		q.refusalCredit = max(q.refusalCredit-cost, 0)
 	}
-	return count
 }
 
 // popNext removes the oldest waiter of the next class that has one. If that arrived before

@@ -16,11 +16,6 @@ const (
 	maxScale         = 32
 	minLatePassCount = 4
 
-	// Costly statements or a starved node make the passes of the base quota long, and refusals wait for a pass. So on a
-	// saturated node the quota shrinks further, down to minScale, until a pass takes maxSaturatedPass.
-	maxSaturatedPass = 40 * time.Millisecond
-	minScale         = 1.0 / 16
-
 	// A node has no spare processor from maxSpareUtilization.
 	maxSpareUtilization = 0.8
 	// utilizationInterval is long against the 10 ms resolution of the kernel's processor times.
@@ -34,7 +29,6 @@ type quotaSizer struct {
 	resource      *Resource
 	scale         float64
 	latePassCount int
-	wasPassLong   bool
 }
 
 func newQuotaSizer(resource *Resource) *quotaSizer { return &quotaSizer{resource: resource, scale: 1} }
@@ -43,22 +37,12 @@ func (s *quotaSizer) getQuota() int { return int(s.scale * float64(getBaseQuota(
 
 func (s *quotaSizer) hasStandingQueue() bool { return s.latePassCount >= minLatePassCount }
 
-func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool, refusalCount int) {
-	toleratedDelay, isSaturated := s.resource.ToleratedDelay, s.resource.isSaturated()
-	if isSaturated {
+func (s *quotaSizer) recordPass(queueDelay time.Duration, hasBacklog bool) {
+	toleratedDelay := s.resource.ToleratedDelay
+	if s.resource.isSaturated() {
 		toleratedDelay = targetQueueDelay
 	}
-	isLong, wasLong := isSaturated && queueDelay > maxSaturatedPass, s.wasPassLong
-	s.wasPassLong = isLong
-	if isLong && wasLong {
-		s.scale = max(min(s.scale, 1)*max(maxSaturatedPass.Seconds()/queueDelay.Seconds(), 0.5), minScale)
-		// A smaller quota does not shorten a pass that consists of refusals.
-		s.scale = max(s.scale, min(float64(refusalCount)/float64(maxRefusalsPerAdmission*getBaseQuota()), 1))
-	} else if s.scale < 1 {
-		if !isLong {
-			s.scale = min(s.scale*growthFactor, 1)
-		}
-	} else if queueDelay > toleratedDelay {
+	if queueDelay > toleratedDelay {
 		if s.latePassCount++; s.hasStandingQueue() {
 			s.scale = max(s.scale/growthFactor, 1)
 		}

@@ -14,6 +14,9 @@ const (
 	// Other regions yield to the destination's own, whose transactions have the shorter objective.
 	toleratedNearbyDelay  = 50 * time.Millisecond
 	toleratedDistantDelay = 35 * time.Millisecond
+	// A saturated gateway tolerates saturatedRegionDelay more in its region. Its peers are probably saturated by their own
+	// clients too, whose reads would take all that a window gave up.
+	saturatedRegionDelay = 200 * time.Millisecond
 	// toleratedDistantMeanDelay allows for retransmissions.
 	toleratedDistantMeanDelay = 150 * time.Millisecond
 	// A slow disk that is not saturated gains nothing from fewer writes. So a window only stops growing at
@@ -152,8 +155,8 @@ func (w *window) countLateTicks() int {
 
 func (w *window) hasStandingQueue() bool { return w.countLateTicks() >= minLateTickCount }
 
-// endTick updates limit. localDelay is the wait for the gateway's own processors, which every sample includes.
-func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters bool) {
+// endTick updates limit. Every sample includes the wait for the gateway's own processors, which load has.
+func (w *window) endTick(load localLoad, callCount int, hasWaiters bool) {
 	now := time.Now()
 	if w.limit == 0 && callCount < minCallLimit || w.startedAt.IsZero() {
 		*w = window{isDistant: w.isDistant, startedAt: now}
@@ -161,7 +164,11 @@ func (w *window) endTick(localDelay time.Duration, callCount int, hasWaiters boo
 	}
 	hasSample, duration := w.fastest.count > 0, now.Sub(w.startedAt)
 	// A longer wait means that the running transactions are too many, which no quota of starts corrects.
-	w.summarizeTick(min(localDelay, toleratedLocalDelay), now)
+	ignoredDelay := min(load.queueDelay, toleratedLocalDelay)
+	if load.hasBacklog && !w.isDistant {
+		ignoredDelay += saturatedRegionDelay
+	}
+	w.summarizeTick(ignoredDelay, now)
 
 	grownLimit, factor := w.limit, growthFactor
 	if w.emptyTickCount++; max(w.fastest.delay, w.service.delay) > emptyQueueDelay || w.log.delay > toleratedLogDelay/2 {

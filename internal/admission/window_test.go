@@ -213,3 +213,20 @@ func TestHotRowsDoNotDisplaceOtherRowsOfTheirGroup(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatedGatewayToleratesTheQueueOfANearbyLeader(t *testing.T) {
+	for _, test := range []struct{ hasBacklog, isDistant, expectsLimit bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			const delay = 160 * time.Millisecond
+			var w window
+			for range 2 * minLateTickCount {
+				w.recordCall(CallResult{Duration: delay, Delay: delay, Kind: ServiceDelay, IsDistant: test.isDistant})
+				time.Sleep(tickInterval)
+				w.endTick(localLoad{queueDelay: 20 * time.Millisecond, hasBacklog: test.hasBacklog}, 100, false)
+			}
+			if (w.limit > 0) != test.expectsLimit {
+				t.Errorf("%+v: the limit is %d", test, w.limit)
+			}
+		})
+	}
+}

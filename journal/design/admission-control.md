@@ -215,8 +215,18 @@ Three first attempts failed on real processes:
 
 Not built: refusing at the leader, which costs it CPU time, needs a new status, and comes a round trip late; and stopping all admissions while calls are overdue, which oscillates over the WAN.
 
-Two rules of the queue changed with it. The cap of one refusal per admission made refusals arbitrarily late, so it now only postpones them to 200 ms. A backlog that grows for 300 ms counts as sustained at once.
-A saturated gateway's quota now also shrinks below its base, until a pass takes 40 ms. An overload begins during the second slow probe, because behind a growing queue each probe takes several times as long as the last.
+A backlog that grows for 300 ms now counts as sustained at once. An overload begins during the second slow probe, because behind a growing queue each probe takes several times as long as the last.
+
+[Several faults of the first version](../bugs/windows-waste-capacity.md) were found by logging each window.
+
+### Goodput or prompt refusals
+
+The first version refused every waiter after 200 ms, and shrank a saturated gateway's quota until a pass took 40 ms. Both were undone.
+
+Suppose that the gateway's processors are the bottleneck, and a refusal costs the fraction r of a served transaction. Refusing all the excess of m times the capacity leaves the goodput g with g + (m - g) r = 1.
+So 80% needs r below 1/6 at twice the capacity, and below 1/16 at four times. A goodput of 13 to 29% at four times, as measured for the shop, means an r of about 0.2. The socket calls are the largest item of a flat profile.
+**At that cost, both goals cannot hold at four times.** A waiter costs nothing, so a cap of k refusals for each admission keeps g at 1 / (1 + k r), and makes refusals late.
+Two suffice for twice the capacity. Once refusals are late anyway, the cap is 0.4.0's one.
 
 ### Results
 
