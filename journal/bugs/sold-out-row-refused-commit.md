@@ -9,7 +9,7 @@ Only a retry, or a block with another delta of that row, replaced the read with 
 
 **Elsewhere.** An update that a `CHECK` rejects shows the whole row, so a commit from a savepoint does need the lock. That transaction is now exempt from the budget.
 
-**What remains.** A guard that rejects an update on the exclusive path is still an exact read.
+**What remains.** A guard that rejects an update on the exclusive path is still an exact read. So is the absence of a row: after a sold-out row was deleted, 88 commits of 16 such buyers got `53400`.
 
 **Cost.** Such a commit first reads the row once more, which can take a round trip.
 

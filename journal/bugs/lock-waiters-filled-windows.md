@@ -1,0 +1,19 @@
+# Calls that waited for a lock filled a leader's window
+
+Found by a model testing admission control, in two forms. Each needs a gateway with 128 sessions.
+
+- 48 blocks dequeued with `SKIP LOCKED` and then waited for one row lock. On an idle cluster, every other such query of the group got `53000` until that lock ended, on any table.
+- 400 statements waited for one row lock while the leader's packets were delayed by 80 ms for 300 ms. The holder's `COMMIT`, 38 waiters and 314 writes of other rows got `53000`, up to 9.1 s after the delay.
+
+**Cause.** A call counted in its [window](../design/admission-control.md) until its response, also while it waited for a lock. In the second form, each waiter that got the lock then waited
+for admission at its commit, behind its own waiters. Their long durations also slowed the window's growth.
+
+**This is open.** The tests are [lock-waiters-refuse-skip-locked.py](../../test/knownissues/testdata/progress/lock-waiters-refuse-skip-locked.py) and
+[lock-waiters-keep-window-closed.py](../../test/knownissues/testdata/progress/lock-waiters-keep-window-closed.py).
+
+**Failed attempt.** A call that may wait for a lock left the window once it had outlasted the round trip and the measured delays by 50 ms, unless the destination's fastest answers were late.
+A hold or a commit did not wait for a group in which its transaction had locks. Both reproductions then had no refusal.
+But the queue of `test/benchmark/overload.sh`, at twice 6,000 a second on 8 cores, kept 10, 11 and 22% of its rate, against 49, 59 and 77% without the change.
+The cause of that is unknown. The two parts were not measured separately, and the two builds also differed by commits outside admission control and locks.
+
+**Not tried.** Calls could leave only while the mean delay is low too. Or the leader could report that a call has begun to wait, at the cost of a message for each wait.
