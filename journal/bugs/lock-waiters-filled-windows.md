@@ -13,7 +13,7 @@ for admission at its commit, behind its own waiters. Their long durations also s
 
 **Failed attempt.** A call that may wait for a lock left the window once it had outlasted the round trip and the measured delays by 50 ms, unless the destination's fastest answers were late.
 A hold or a commit did not wait for a group in which its transaction had locks. Both reproductions then had no refusal.
-But the queue of `test/benchmark/overload.sh`, at twice 6,000 a second on 8 cores, kept 10, 11 and 22% of its rate, against 49, 59 and 77% without the change.
+But the queue of `test/benchmark/overload.sh`, at twice 6,000 a second on 8 cores, kept 10, 11, 22 and 40% of its rate, against 49, 59 and 77% without the change.
 The cause of that is unknown. The two parts were not measured separately, and the two builds also differed by commits outside admission control and locks.
 
 **Not tried.** Calls could leave only while the mean delay is low too. Or the leader could report that a call has begun to wait, at the cost of a message for each wait.
