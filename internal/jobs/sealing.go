@@ -23,7 +23,7 @@ import (
 
 const progressKeyBytes = 32
 
-// errProgressKeyLost follows the loss of the key's region.
+// errProgressKeyLost follows the loss or the drop of the key's region.
 var errProgressKeyLost = errors.New("the key of a job's checkpoint no longer exists")
 
 func hasUnreplicatedSpan(passes []Pass, home clusterid.RegionID) bool {
@@ -50,6 +50,10 @@ func (l lease) getOrCreateCipher(ctx context.Context, p *homeProgress) (cipher.A
 	var secret []byte
 	key := kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: p.home}, kvkey.JobKeyspace, progressKeyIndex)
 	err := l.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		// A read of a dropped region fails with 40001 at every snapshot, which would be retried without end.
+		if router := l.registry.config.Router; router != nil && router.GetTopology().IsRegionDropped(p.home) {
+			return errProgressKeyLost
+		}
 		row, err := getRow(ctx, txn, key, kv.ReadOptions{Columns: kvrow.AllColumns})
 		if err != nil || row != nil {
 			secret = slices.Clone(findColumn(row, messageColumn))

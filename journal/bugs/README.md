@@ -573,3 +573,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
 | [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |
+| [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | After a drop it starts over instead of hanging; after a loss it still gives up the copied rows |
