@@ -54,7 +54,8 @@ func (m *leaderModel) start(t *testing.T, gatewayCount int) {
 			HasManySessions: func() bool { return true }, MeasureQueueDelay: func() time.Duration { return 0 },
 			ProbeNode: func(_ clusterid.NodeID, report func(time.Duration)) {
 				delay := m.getDelay(false)
-				time.AfterFunc(m.roundTrip+delay, func() { report(delay) })
+				// A duration of 0 can crash the race detector in virtual time.
+				time.AfterFunc(max(m.roundTrip+delay, 1), func() { report(delay) })
 			},
 		})
 	}
