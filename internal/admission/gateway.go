@@ -181,6 +181,15 @@ func (t *Ticket) BeginCall(id DestinationID, node clusterid.NodeID) *Destination
 	return a.Destination
 }
 
+// BeginLocalCall is BeginCall for rows of the gateway's region. After WaitToSkipLocks, a call to any leader counts in that
+// window: the transaction keeps its rows locked meanwhile, and its range may have moved.
+func (t *Ticket) BeginLocalCall(id DestinationID, node clusterid.NodeID) *Destination {
+	if t.skipping.SkipsLocks && id.Group != 0 {
+		id.Group = t.skipping.Group
+	}
+	return t.BeginCall(id, node)
+}
+
 func (t *Ticket) findAdmitter(node clusterid.NodeID) *admitter {
 	for i := range t.admitters {
 		if a := &t.admitters[i]; a.Destination != nil && a.getNode() == node {

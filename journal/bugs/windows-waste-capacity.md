@@ -9,6 +9,7 @@
 | An idle global leader had a mean delay of 90 to 100 ms | A global commit's replication counted as queueing, of which 50 ms are tolerated nearby and 150 from afar | Requests are listed by what they wait for, and an unlisted one gives no sample |
 | 500 holds under way at a row's leader, while the global window admitted 30 commits | The commit was refused after the home region had logged its hold | The first write to another region waits for both leaders |
 | Refusals of a sale had a median of 302 ms and a p99 of 1,352 | Probably a window that began after the hold refused the commit | A transaction does not wait for a group in which it has locks, or for the global leader after a remote hold |
+| A queue stopped for over 8 s with `58R01`, when its calls changed group, probably through a range move | Calls to another group did not count in the window of 48, which then admitted 2,400 for each gateway | All its calls in the region count there |
 | 3% of a gateway's time sent aborts of refused dequeues | A group was recorded as locked before the admission | It is recorded afterwards |
 | 384 calls in a window of 48, and 798 in one of 67 | An admitted transaction did not count until it sent its call, which took 100 ms on a busy gateway | An admission reserves a call, for at most 500 ms |
 | 40,000 refusals a second saturated the buyers' gateways, whose windows then stayed empty | Refusals made each pass long, so the quota shrank, which made more refusals | The quota never shrinks below its base again, and a busy gateway caps its refusals again |
@@ -22,4 +23,4 @@
 **Cost.** [Goodput now goes before prompt refusals](../design/admission-control.md#goodput-or-prompt-refusals), which take up to 3 s on a saturated gateway. A transaction that locks a remote row and then rolls back has waited for the global leader in vain.
 
 **Tests.** `TestReplicationOfGlobalCommitsIsNoOverload`, `TestOverloadedGlobalLeaderRefusesBeforeTheFirstRemoteWrite`, `TestAdmittedTransactionFillsTheWindowBeforeItsCall`,
-`TestOverloadThatBeginsAfterARemoteHoldDoesNotRefuseItsTransaction`, `TestClientsThatRetryAtOnceDoNotDisplaceAdmissions`, `TestRefusedLockingReadLeavesNothingToAbort`, `TestSaturatedGatewayToleratesTheQueueOfANearbyLeader`, `TestScanThatSkipsManyRowsReusesItsBuffer`. [The results](../design/admission-control.md#results).
+`TestOverloadThatBeginsAfterARemoteHoldDoesNotRefuseItsTransaction`, `TestClientsThatRetryAtOnceDoNotDisplaceAdmissions`, `TestRefusedLockingReadLeavesNothingToAbort`, `TestSaturatedGatewayToleratesTheQueueOfANearbyLeader`, `TestDequeuesThatWaitInAnotherGroupStillFillTheirWindow`, `TestScanThatSkipsManyRowsReusesItsBuffer`. [The results](../design/admission-control.md#results).

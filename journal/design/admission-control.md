@@ -230,6 +230,25 @@ Two suffice for twice the capacity. Once refusals are late anyway, the cap is 0.
 
 ### Results
 
+`test/benchmark/overload.sh` after those changes, on 8 or 9 cores of a machine with a load average of 35 to 105, with data in memory. Each figure is one run, and the capacities were given.
+The script's ramp starts cold, and found 788 for a shop that then served 1,576 without a refusal.
+
+| Load | Goodput at 2 times, % | Refusals, p99 ms | Goodput at 4 times, % | Refusals, p99 ms |
+| --- | --- | --- | --- | --- |
+| Shop at 1,600 a second | 106 | **530** | **59** | **727** |
+| The same with 0.4.0 | **77** | **770** | **67** | **1,271** |
+| Queue at 6,000 | 125 | 247 | **62, 70, 56** | 439, 432, **508** |
+| Sale at 1,600, with five busy loops at its home | 125 | 416 | 96, with two stalls of a second | **2,787** |
+
+- The sale's ramp had found 2,132, so its goodputs are probably a third too high. 6% and 40% of the other regions' operations missed their objective. Those regions were short of CPU, because a buyer fills its cart there before it can be refused.
+- The queue with a killed leader kept **35%**, before the last three changes.
+- With a third of a core for each node, at about three times the capacity, the shop committed 97 and 144 checkouts a second, and 0.4.0 113 and 107. With all three nodes on one core it had 169 against 311 at twice the capacity, because the followers' reads starve the leader.
+- 12,000 buyers that retry at once kept 0.89, 1.23 and 1.09 of the rate of 1,200, in successive builds.
+- A healthy sale in five regions had no failure at 2,000 to 4,000 attempts a second on 6 cores. The run on 32 cores was not repeated.
+- A filtered `SKIP LOCKED` queue served 1,329 a second to 1,600 workers, and 1,445 to 16.
+
+### Results of the first version
+
 `test/benchmark/overload.sh`, with 20,000 products. Every figure is one run, and the two machines disagree, so only large differences mean anything. `check shop` passed wherever it ran.
 "8 cores" has data in memory, and a driver and other regions that are short of CPU. On 32 cores, the host withheld 85 s of CPU time in the shop's run, 6 s in the sale's and none in the queue's.
 

@@ -28,7 +28,7 @@ An asterisk marks a run in which `53000` ended most clients, so its concurrency 
 
 - **A filtered `SKIP LOCKED` query** reads and sends each candidate that a running dequeue has taken. Its requests are logarithmic in their number, but its work is linear. With 1,600 workers one got `58R01`.
   Locking within the index scan would avoid the transfers, but needs the index entry and its row in one group.
-- **A queue without `SKIP LOCKED`** tries every waiter again at each dequeue, under the group's mutex: 87% of the leader's CPU time with 1,600 workers.
+- **A queue without `SKIP LOCKED`** tries every waiter again at each dequeue, under the group's mutex: 87% of the leader's CPU time with 1,600 workers. They [now share one scan](../bugs/queue-collapses-after-burst.md), but the work is still linear.
 - **A release of a row** reviews all its waiters: 37% of the leader's CPU time with 1,600. That run preceded [the refusals of long lock queues](../bugs/lock-queue-grew-without-limit.md).
 
 ## Examined and not fixed

@@ -54,7 +54,12 @@ func (s *Session) maybeCountCall(c *Call) {
 	if read, isRead := c.Request.(*protocol.ReadRequest); c.node == s.router.Node && isRead && !read.TakesLocks() {
 		return
 	}
-	if c.destination = s.admission.BeginCall(c.GetDestination(), c.node); s.countedAt.IsZero() {
+	if c.Home == s.router.Region {
+		c.destination = s.admission.BeginLocalCall(c.GetDestination(), c.node)
+	} else {
+		c.destination = s.admission.BeginCall(c.GetDestination(), c.node)
+	}
+	if s.countedAt.IsZero() {
 		s.countedAt = time.Now()
 	}
 }

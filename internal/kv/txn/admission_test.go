@@ -132,6 +132,28 @@ func TestReplicationOfGlobalCommitsIsNoOverload(t *testing.T) {
 	})
 }
 
+func TestDequeuesThatWaitInAnotherGroupStillFillTheirWindow(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		blockedKey := newKey(partitionB, "blocked")
+		gateway, holder := admissiontest.StartGateway(c, 0), c.begin(1).put(blockedKey, 1)
+		var workers sync.WaitGroup
+		dequeueCount := 0
+		for ; dequeueCount < 100; dequeueCount++ {
+			worker := c.beginAdmitted(follower, gateway)
+			if _, err := worker.tryGet(newKey(partitionA, fmt.Sprint(dequeueCount)), kv.ReadOptions{Lock: kv.LockSkipLocked}); err != nil {
+				c.expectCode(err, "53000")
+				worker.Rollback()
+				break
+			}
+			workers.Go(func() { worker.put(blockedKey, 2).Rollback() })
+			time.Sleep(time.Millisecond)
+		}
+		holder.Rollback()
+		workers.Wait()
+		expectEqual(c, "running dequeues", dequeueCount, 48)
+	})
+}
+
 func TestCallsThatWaitForLocksFillAWindowOnlyAtABackloggedLeader(t *testing.T) {
 	for queueDelay, expectedCode := range map[time.Duration]string{0: "", time.Second: "53000"} {
 		runFollowerCluster(t, func(c *testCluster) {
