@@ -25,6 +25,8 @@ const (
 	inlineWriteCostBytes = 1250
 	// throttledRefusalDelay keeps a gateway from sending a paced commit again at once.
 	throttledRefusalDelay = time.Second
+	// maxRecordsPerStep commit records hold a regional replica's mutex for about a millisecond.
+	maxRecordsPerStep = 512
 )
 
 // serveCommit runs a commit, after the delays and the preload that its writes need.
@@ -78,14 +80,8 @@ func (r *Replica) runUnlocked(work func()) {
 // publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then
 // lets their readers rely on its timestamp.
 func (h *Host) publishGlobalEntry(applied global.AppliedEntry) {
-	for _, record := range applied.Records {
-		for _, participant := range record.Participants {
-			if r := h.findRegional(participant.Group); r != nil {
-				r.mutex.Lock()
-				r.regional.LearnCommit(record)
-				r.finishStep()
-			}
-		}
+	for records := range slices.Chunk(applied.Records, maxRecordsPerStep) {
+		h.publishCommitRecords(records)
 	}
 	h.globalDecided.advance(applied.Closed)
 	if slices.ContainsFunc(applied.Records, h.hasLocalParticipant) {
@@ -94,6 +90,35 @@ func (h *Host) publishGlobalEntry(applied global.AppliedEntry) {
 	h.observeExportLag()
 	if applied.NeedsAcknowledgement {
 		h.sendAcknowledgement(true)
+	}
+}
+
+// publishCommitRecords takes the mutex of each replica once. One goroutine applies the global log, while many prepare
+// attempts, so with a turn for each record a busy leader would gain attempts faster than it learns their outcomes.
+func (h *Host) publishCommitRecords(records []*protocol.CommitRecord) {
+	published := make([]clusterid.GroupID, 0, 64)
+	for i, record := range records {
+		for _, participant := range record.Participants {
+			if slices.Contains(published, participant.Group) {
+				continue
+			}
+			published = append(published, participant.Group)
+			if r := h.findRegional(participant.Group); r != nil {
+				r.learnCommits(records[i:])
+			}
+		}
+	}
+}
+
+// learnCommits passes on those of records that name this replica's group.
+func (r *Replica) learnCommits(records []*protocol.CommitRecord) {
+	isThisGroup := func(participant protocol.Participant) bool { return participant.Group == r.state.Group.ID }
+	r.mutex.Lock()
+	defer r.finishStep()
+	for _, record := range records {
+		if slices.ContainsFunc(record.Participants, isThisGroup) {
+			r.regional.LearnCommit(record)
+		}
 	}
 }
 
