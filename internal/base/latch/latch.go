@@ -48,7 +48,7 @@ type parkedTask struct {
 // RLock follows it. The caller holds no mutex, which would block the worker at the next task that needs it.
 func (l *Latch) WaitForWriters() {
 	for range maxYieldingAttempts {
-		if !l.hasWriter() || !eventloop.IsInTurn() || l.spin(blocksReaders, 0, taskSpinCount) {
+		if !l.HasWriter() || !eventloop.IsInTurn() || l.spin(blocksReaders, 0, taskSpinCount) {
 			return
 		}
 		parked := &parkedTask{released: eventloop.NewSignal()}
@@ -56,13 +56,14 @@ func (l *Latch) WaitForWriters() {
 			parked.next = l.parkedTasks.Load()
 			isListed = l.parkedTasks.CompareAndSwap(parked.next, parked)
 		}
-		if l.hasWriter() {
+		if l.HasWriter() {
 			parked.released.Wait(eventloop.NoTimeout)
 		}
 	}
 }
 
-func (l *Latch) hasWriter() bool { return l.state.Load()&blocksReaders != 0 }
+// HasWriter reports whether a writer holds or awaits the latch.
+func (l *Latch) HasWriter() bool { return l.state.Load()&blocksReaders != 0 }
 
 // RLock takes the latch in shared mode.
 func (l *Latch) RLock() {

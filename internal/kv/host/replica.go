@@ -58,6 +58,7 @@ type Replica struct {
 	// closedAtLastReport belongs to maybeSendReport.
 	closedAtLastReport hlc.Timestamp
 	requests           requestSampler
+	holds              holdQueue
 	// lockWaits has a sample for each tick at which a request waits.
 	lockWaits requestSampler
 	// isTickDeferred is set while a goroutine waits for the mutex to run a tick.

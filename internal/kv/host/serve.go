@@ -18,6 +18,9 @@ func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
 		return
 	}
 	r.requests.maybeRecord(request)
+	if r.maybeQueueHold(request, responder) {
+		return
+	}
 	r.mutex.WaitForWriters()
 	switch request := request.(type) {
 	case *protocol.ReadRequest:
