@@ -45,4 +45,5 @@
 | [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is within 1% of 0.4.0 at a fixed rate |
 | [Where the time goes at the peak](where-the-time-goes.md) | The main job at full size, before and after the changes for speed |
 | [CPU per operation at 1, 10 and 100 times the concurrency](backlog.md) | Which work grows with the backlog |
+| [The sale at full size](sale-at-full-size.md) | 50,000 full checkouts a second on separate machines, while a zone loses power |
 | [Checks that changed with the fixes of overload, locks and subscriptions](changed-checks.md) | Each change, and its verdict |
