@@ -486,6 +486,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A feed omitted the old key when `11` became `11.0`](feed-omits-equal-old-key.md) | The comparison includes the text of the value |
 | [An assignment to one field or element gave a false `23502`](part-assignment-checks-other-parts.md) | It skips the NULL parts that it has not assigned |
 | [A change of the parent ended a partition's own `ttl` or its exemption](partition-loses-own-ttl.md) | Each difference from the parent is recorded |
+| [An initial copy deadlocked with the publisher's statements](initial-copy-deadlocks-publisher.md) | It releases each table's lock after that table |
 | [A subscription that was restored into its own cluster could be enabled](restored-subscription-is-enabled.md) | A restore clears its cluster |
 | [A second region that opened during a unique index build corrupted the index](region-add-breaks-unique-index-build.md) | Whether a build is sorted no longer depends on the regions |
 | [A restore succeeded without the rows that a region had lost](restore-outlives-its-region.md) | A recovery or drop of a region fails the restores into it |

@@ -32,6 +32,25 @@ func TestPostgresPublisher(t *testing.T) {
 	subscriber.runCommand("DROP SUBSCRIPTION documents")
 }
 
+// A lock that the copy kept would deadlock with a statement that locks a later table first.
+func TestInitialCopyReleasesCopiedTablesAndKeepsItsSnapshot(t *testing.T) {
+	t.Parallel()
+	publisher, subscriber := createDatabase(t, postgresURL, "locking_publisher"), createDatabase(t, clusterURL, "locking_subscriber")
+	const createTables = "CREATE TABLE a_first (n int); CREATE TABLE b_second (n int); CREATE TABLE c_last (n int)"
+	publisher.runCommand(createTables + "; CREATE PUBLICATION released FOR TABLE a_first, b_second, c_last")
+	subscriber.runCommand(createTables)
+	blocker := subscriber.connect()
+	servertest.Execute(t, blocker, "BEGIN; LOCK b_second")
+	subscriber.runCommand(fmt.Sprintf("CREATE SUBSCRIPTION released CONNECTION '%s' PUBLICATION released", publisher.address))
+	subscriber.waitUntilTrue("SELECT relid = 'b_second'::regclass FROM pg_stat_subscription WHERE subname = 'released'")
+	publisher.runCommand("BEGIN; LOCK c_last, a_first NOWAIT; INSERT INTO c_last VALUES (1); COMMIT")
+	servertest.Execute(t, blocker, "COMMIT")
+	subscriber.waitUntilTrue("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+	subscriber.waitUntilApplied(publisher, "released")
+	requireEqualOutput(t, publisher.runCommand("TABLE c_last"), subscriber.runCommand("TABLE c_last"))
+	subscriber.runCommand("DROP SUBSCRIPTION released")
+}
+
 // Each schema change commits between the snapshot of the copy and the turn of its table.
 func TestInitialCopyBesideSchemaChanges(t *testing.T) {
 	t.Parallel()

@@ -71,6 +71,9 @@ func (w *worker) copyTables(ctx context.Context) error {
 		return convertPublisherError(ctx, err)
 	}
 	snapshot, err := pglogrepl.ParseLSN(slot.ConsistentPoint)
+	if err == nil {
+		_, err = source.query(ctx, "SAVEPOINT before_table")
+	}
 	for i := 0; i < len(pending) && err == nil; i++ {
 		// The first lock precedes the stream, so a table that the publisher often truncates has to last for one round trip only.
 		err = source.lockUnchangedTable(ctx, getTableName(w.catalog, pending[i]), current)
@@ -79,6 +82,10 @@ func (w *worker) copyTables(ctx context.Context) error {
 		}
 		if err == nil {
 			err = w.copyTable(ctx, source, pending[i], snapshot)
+		}
+		if err == nil {
+			// This keeps the snapshot and releases the table's lock, which could deadlock with a statement that locks a later table first.
+			_, err = source.query(ctx, "ROLLBACK TO before_table")
 		}
 	}
 	return err
