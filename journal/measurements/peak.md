@@ -133,7 +133,7 @@ We did not establish why us-east got worse after the restart. The next run, at h
 ### The sale
 
 Confirmed a second, in periods of 4 s: 44,531, 41,232, 37,597, 33,429, 21,205, 14,452, 15,033, 8,229 and 4,126. Of 1,787,103 attempts, 907,754 failed.
-So did 91% of the sale's product pages, and 13% of ordinary local checkouts. The cluster no longer stops, but nothing sheds the excess. Spreading the five rows over several groups was not tried.
+So did 91% of the sale's product pages, and 13% of ordinary local checkouts. The cluster no longer stops, but nothing sheds the excess. Spreading the five rows over several groups was not tried. [A later build](sale-at-full-size.md) does not collapse.
 
 ### The loss of a region
 
