@@ -33,8 +33,9 @@ type Destination struct {
 	node atomic.Uint32
 
 	mutex sync.Mutex
-	// callCount includes the pending reservations.
+	// callCount includes the pending reservations, and excludes the calls that lockCalls has expired.
 	callCount int
+	lockCalls lockCallTracker
 	// reservations are in order of their start. Some have ended.
 	reservations []*reservation
 	window       window
@@ -108,7 +109,11 @@ func (d *Destination) getNode() clusterid.NodeID { return clusterid.NodeID(d.nod
 func (d *Destination) EndCall(result CallResult) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.callCount--
+	if d.lockCalls.removeCall(result.LockGeneration) {
+		result.Duration = min(result.Duration, d.lockCalls.lifetime)
+	} else {
+		d.callCount--
+	}
 	d.window.recordCall(result)
 	d.admitWaitersLocked()
 }
@@ -131,6 +136,7 @@ func (d *Destination) runTick(load localLoad) (probed clusterid.NodeID) {
 	defer d.mutex.Unlock()
 	d.expireReservationsLocked()
 	d.window.endTick(load, d.callCount, d.queue.count > 0 && d.window.limit == d.getLimitLocked())
+	d.callCount -= d.lockCalls.maybeRotate(&d.window)
 	d.isLimited.Store(d.window.limit > 0)
 	d.hasStandingQueue.Store(d.window.limit > 0 && d.window.hasStandingQueue())
 	if d.window.limit == 0 && d.queue.count == 0 {

@@ -60,6 +60,8 @@ type CallResult struct {
 	Delay     time.Duration
 	Kind      DelayKind
 	IsDistant bool
+	// LockGeneration is the result of Destination.ExpectLockWait, or zero.
+	LockGeneration LockGeneration
 }
 
 // delaySignal follows one kind of delay from tick to tick.

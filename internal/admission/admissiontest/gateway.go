@@ -12,11 +12,16 @@ import (
 // StartGateway returns a gateway that runs until the test ends. Its own processors are idle, and each probe of a node
 // finds queueDelay.
 func StartGateway(t testing.TB, queueDelay time.Duration) *admission.Gateway {
+	return StartVaryingGateway(t, func() time.Duration { return queueDelay })
+}
+
+// StartVaryingGateway is StartGateway with a queue delay that each probe gets from getQueueDelay.
+func StartVaryingGateway(t testing.TB, getQueueDelay func() time.Duration) *admission.Gateway {
 	gateway := admission.NewGateway()
 	go gateway.Run(t.Context(), admission.GatewayConfig{
 		HasManySessions:   func() bool { return true },
 		MeasureQueueDelay: func() time.Duration { return 0 },
-		ProbeNode:         func(_ clusterid.NodeID, report func(time.Duration)) { report(queueDelay) },
+		ProbeNode:         func(_ clusterid.NodeID, report func(time.Duration)) { report(getQueueDelay()) },
 	})
 	time.Sleep(time.Second)
 	return gateway

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -51,7 +52,8 @@ func (s *Session) maybeCountCall(c *Call) {
 	if !s.countsCalls || c.destination != nil {
 		return
 	}
-	if read, isRead := c.Request.(*protocol.ReadRequest); c.node == s.router.Node && isRead && !read.TakesLocks() {
+	read, isRead := c.Request.(*protocol.ReadRequest)
+	if c.node == s.router.Node && isRead && !read.TakesLocks() {
 		return
 	}
 	if c.Home == s.router.Region {
@@ -61,6 +63,9 @@ func (s *Session) maybeCountCall(c *Call) {
 	}
 	if s.countedAt.IsZero() {
 		s.countedAt = time.Now()
+	}
+	if c.lockGeneration = 0; s.mayWaitForLocks && (!isRead || read.LockRows != kv.LockSkipLocked) {
+		c.lockGeneration = c.destination.ExpectLockWait(s.router.Transport.RoundTrip(c.node))
 	}
 }
 
@@ -74,6 +79,7 @@ func (s *Session) endCountedCalls(calls []*Call) {
 	for _, c := range calls {
 		if c.destination != nil {
 			result.IsDistant = s.router.Transport.RoundTrip(c.node) >= minDuplicatedRoundTrip
+			result.LockGeneration = c.lockGeneration
 			c.destination.EndCall(result)
 			c.destination = nil
 		}

@@ -36,7 +36,8 @@ type Call struct {
 	node       clusterid.NodeID
 	isInFlight bool
 	// destination, unless nil, counts the call.
-	destination *admission.Destination
+	destination    *admission.Destination
+	lockGeneration admission.LockGeneration
 	// path is that of the latest attempt that left this node.
 	path transport.Path
 	// slot belongs to the latest attempt. An abandoned attempt keeps its own.

@@ -42,6 +42,8 @@ type Session struct {
 	admission   *admission.Ticket
 	countsCalls bool
 	countedAt   time.Time
+	// mayWaitForLocks is the CallOptions.WaitsForLocks of the counted calls.
+	mayWaitForLocks bool
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
@@ -121,6 +123,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		s.beginLockRequest()
 	}
 	if s.countsCalls = s.admission != nil; s.countsCalls {
+		s.mayWaitForLocks = options.WaitsForLocks
 		defer s.endCountedCalls(calls)
 	}
 	var initialWait time.Duration

@@ -3,6 +3,7 @@ package txn_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,4 +174,64 @@ func TestCallsThatWaitForLocksFillAWindowOnlyAtABackloggedLeader(t *testing.T) {
 			c.beginAdmitted(follower, gateway).put(otherKey, 1).commit()
 		})
 	}
+}
+
+// startLockWaiters starts count transactions that run prepare and then wait for the lock of leasedKey.
+func (c *testCluster) startLockWaiters(gateway *admission.Gateway, count int, prepare func(*client)) *sync.WaitGroup {
+	var waiters sync.WaitGroup
+	for range count {
+		waiter := c.beginAdmitted(follower, gateway)
+		waiters.Go(func() {
+			prepare(waiter)
+			c.expectCode(waiter.tryPut(leasedKey, 3), "")
+			waiter.Rollback()
+		})
+		time.Sleep(5 * time.Millisecond)
+	}
+	return &waiters
+}
+
+func TestLockWaitersLeaveTheLimitOfSkippingScans(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		gateway, holder := admissiontest.StartGateway(c, 0), c.begin(1).put(leasedKey, 2)
+		skipLocks := func(client *client) {
+			_, err := client.tryGet(leasedKey, kv.ReadOptions{Lock: kv.LockSkipLocked})
+			c.expectCode(err, "")
+		}
+		waiters := c.startLockWaiters(gateway, 60, skipLocks)
+		time.Sleep(time.Second)
+		holder.Rollback()
+		waiters.Wait()
+	})
+}
+
+func TestLockWaitersLeaveTheWindowOfARecoveredLeader(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		var isSlow atomic.Bool
+		gateway := admissiontest.StartVaryingGateway(c, func() time.Duration {
+			if isSlow.Load() {
+				return time.Second
+			}
+			return 0
+		})
+		holder := c.beginAdmitted(follower, gateway).put(leasedKey, 2)
+		waiters := c.startLockWaiters(gateway, 400, func(*client) {})
+		isSlow.Store(true)
+		time.Sleep(300 * time.Millisecond)
+		isSlow.Store(false)
+		c.beginAdmitted(follower, gateway).put(newKey(partitionA, "other"), 1).commit()
+		holder.Rollback()
+		waiters.Wait()
+	})
+}
+
+func TestLockHolderCommitsWhileItsWaitersFillTheWindow(t *testing.T) {
+	runFollowerCluster(t, func(c *testCluster) {
+		gateway := admissiontest.StartGateway(c, time.Second)
+		holder := c.beginAdmitted(follower, gateway).put(leasedKey, 2)
+		waiters := c.startLockWaiters(gateway, 20, func(*client) {})
+		time.Sleep(time.Second)
+		c.expectCode(holder.tryCommit(), "")
+		waiters.Wait()
+	})
 }
