@@ -11,6 +11,7 @@ A model that had written none of these changes read each one.
 | `TestCommitOfAStalledHoldWaitsForAPrecedingLock` | A timeout ends the stall | As strict. The old setup needed the deadlock that was fixed |
 | `TestRetryOfARejectedGuardCommitsBesideOtherUpdates` | Another write fails the first attempt | As strict: the assertions are unchanged |
 | `TestWaitForAGlobalLockSpreadsOnceWithinTheBudget`, `stall.txt` | The writer is interactive | As strict. The other kind now yields, which a restored subtest checks |
+| `TestDequeuesThatWaitInAnotherGroupStillFillTheirWindow`, which is new | The 49th dequeue waits, instead of getting `53000` | That refusal was [a bug](../bugs/lock-waiters-filled-windows.md). The count of 48 is unchanged. Only the author of this change has read it |
 | The test of a transfer of the global leadership | It allows no error | Stricter |
 | Three tests of net changes in `test_decoding` | They run under cluster version 5 | Unchanged there. New tests cover version 6 |
 | Three tests of a resumed initial copy | They expect the result of an uninterrupted copy, followed by the changes | As strict, with PostgreSQL's order of triggers |

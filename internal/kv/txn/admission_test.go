@@ -140,14 +140,15 @@ func TestDequeuesThatWaitInAnotherGroupStillFillTheirWindow(t *testing.T) {
 		var workers sync.WaitGroup
 		dequeueCount := 0
 		for ; dequeueCount < 100; dequeueCount++ {
-			worker := c.beginAdmitted(follower, gateway)
-			if _, err := worker.tryGet(newKey(partitionA, fmt.Sprint(dequeueCount)), kv.ReadOptions{Lock: kv.LockSkipLocked}); err != nil {
-				c.expectCode(err, "53000")
+			worker, start := c.beginAdmitted(follower, gateway), time.Now()
+			_, err := worker.tryGet(newKey(partitionA, fmt.Sprint(dequeueCount)), kv.ReadOptions{Lock: kv.LockSkipLocked})
+			c.expectCode(err, "")
+			if time.Since(start) > 5*time.Millisecond { // It has waited until the lock waiters left the window.
 				worker.Rollback()
 				break
 			}
 			workers.Go(func() { worker.put(blockedKey, 2).Rollback() })
-			time.Sleep(time.Millisecond)
+			time.Sleep(time.Microsecond)
 		}
 		holder.Rollback()
 		workers.Wait()
