@@ -34,8 +34,9 @@ func hasUnreplicatedSpan(passes []Pass, home clusterid.RegionID) bool {
 	})
 }
 
+// needsSealing excludes a job with a snapshot. Its outputs may be the only copy of the rows once their region, and so the key, is lost.
 func (l lease) needsSealing(p *homeProgress) bool {
-	if !p.hasUnreplicatedRows || l.registry.config.Router == nil {
+	if !p.hasUnreplicatedRows || l.record.Snapshot != 0 || l.registry.config.Router == nil {
 		return false
 	}
 	view := l.registry.config.Router.GetTopology()

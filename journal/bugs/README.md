@@ -573,7 +573,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bulk write of global rows stopped reads everywhere](global-bulk-write-stops-reads.md) | Its rate follows the lag of all nodes |
 | [A leader ignored a follower's smaller memory limit](leader-ignores-smaller-follower.md) | The follower reports its share |
 | [One full disk invalidated a slot](full-disk-invalidates-slot.md) | The node discards only its own copy |
-| [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
+| [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries and backups remain |
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
 | [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |
-| [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | After a drop it starts over instead of hanging; after a loss it still gives up the copied rows |
+| [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | A backup's checkpoints are not encrypted |

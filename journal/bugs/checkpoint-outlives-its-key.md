@@ -11,12 +11,15 @@ unreplicated rows, removed that region, and resumed the backup. Before that encr
 
 **Fix.** Each attempt treats the key of a dropped region as lost. The job repeats that home, finds its snapshot gone, and starts over with a new one.
 
-**Test.** `TestBackupResumesAfterTheDropOfTheRegionOfItsCheckpointKey`.
+**Test.** `TestBackupResumesAfterTheDropOfACopiedRegion`.
 
 ## After `region recover`
 
-Open: `TestResumedBackupStillGivesUpTheCopiedRowsOfADestroyedRegion`. The key is destroyed with the rows. The backup cannot read the list of that region's files, and starts over
+The key was destroyed with the rows. The backup could not read the list of that region's files, and started over
 after the recovery, without the 2,000 rows that it had copied. With `export = all` the key survived, and the backup kept its snapshot.
+
+**Fix.** The encryption is undone for backups, since that loss is worse than the leak. `TestResumedBackupKeepsTheCopiedRowsOfADestroyedRegion` shows the fix, and
+`TestCheckpointOfABackupStillGivesAnUnreplicatedKeyToAnotherRegion` the leak.
 
 **Not tried.** Keeping the key in the coordinator's memory would cover a pause, but no change of the coordinator. A fix would write that list to the backup's location, whose manifest
 has the same keys, and leave the checkpoint of a finished home unencrypted.
