@@ -560,7 +560,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A reference PostgreSQL server could lose its port](reference-server-loses-its-port.md) | The port stays in `TIME_WAIT` until the server binds it |
 | [A leader in another region got unlimited work](distant-leader-gets-unlimited-work.md) | A window of calls for each leader |
 | [A sale's holds starved the steps that end them](holds-starve-their-outcomes.md) | Commit records arrive in batches, and logged holds queue for the mutex |
-| [Calls that wait for a lock fill a leader's window](lock-waiters-filled-windows.md) | Open: the attempted fix lowered the rate of an overloaded queue |
 | [Calls that waited for a lock filled a leader's window](lock-waiters-filled-windows.md) | They leave it once the leader answers in time and ends none of them |
 | [Admission windows wasted a leader's capacity](windows-waste-capacity.md) | Replication is no queue, admissions count at once, and refusals cannot shrink the quota |
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
