@@ -235,7 +235,7 @@ The script's ramp starts cold, and found 788 for a shop that then served 1,576 w
 
 | Load | Goodput at 2 times, % | Refusals, p99 ms | Goodput at 4 times, % | Refusals, p99 ms |
 | --- | --- | --- | --- | --- |
-| Shop at 1,600 a second | 106 | **530** | **59** | **727** |
+| Shop at 1,600 a second | 106 | **530** | **59, 69** | **727, 527** |
 | The same with 0.4.0 | **77** | **770** | **67** | **1,271** |
 | Queue at 6,000 | 125 | 247 | **62, 70, 56** | 439, 432, **508** |
 | Sale at 1,600, with five busy loops at its home | 125 | 416 | 96, with two stalls of a second | **2,787** |
@@ -243,8 +243,9 @@ The script's ramp starts cold, and found 788 for a shop that then served 1,576 w
 - The sale's ramp had found 2,132, so its goodputs are probably a third too high. 6% and 40% of the other regions' operations missed their objective. Those regions were short of CPU, because a buyer fills its cart there before it can be refused.
 - The queue with a killed leader kept **35%**, before the last three changes.
 - With a third of a core for each node, at about three times the capacity, the shop committed 97 and 144 checkouts a second, and 0.4.0 113 and 107. With all three nodes on one core it had 169 against 311 at twice the capacity, because the followers' reads starve the leader.
-- 12,000 buyers that retry at once kept 0.89, 1.23 and 1.09 of the rate of 1,200, in successive builds.
-- A healthy sale in five regions had no failure at 2,000 to 4,000 attempts a second on 6 cores. The run on 32 cores was not repeated.
+- 12,000 buyers that retry at once kept 0.89, 1.23, 1.09 and 1.34 of the rate of 1,200, in successive builds.
+- A healthy sale in five regions had no failure at 2,000 to 4,000 attempts a second on 6 cores. In a second run 1,222 failed at 4,000, which needs all those cores. The run on 32 cores was not repeated.
+- At 6,000 attempts against a home with five busy loops, the confirmed rate swings between 300 and 3,200 a second. Over the last 8 s it was **0.31** and 0.80 of the best rate, and 0.87 and 0.95 in earlier builds. The cause of the swings is not known.
 - A filtered `SKIP LOCKED` queue served 1,329 a second to 1,600 workers, and 1,445 to 16.
 
 ### Results of the first version
