@@ -21,5 +21,7 @@ At first every identifier counted. A model found, by comparing migrations with P
 The first rule also missed the cast in `email::email`, where a parameter has the type's name, because `::` is two tokens.
 
 **What remains.** The comparison does not see the row types of tables, names that are built at run time, or the search paths of sessions. A function whose result depends on those is not immutable.
+A model then reproduced a wrong answer by swapping the names of two fields of a table or a composite type that only the body uses: `TestRenamedFieldOfAQuotedBodyStillGivesAnIndexThatMissesRows`.
+No fix was tried. `compareTypes` considers only tables with a column of the changed type, and would have to consider the types that bodies name too.
 
 **Test.** `internal/sql/ddl/testdata/name_rebinding.sql`.
