@@ -230,6 +230,8 @@ Two suffice for twice the capacity. Once refusals are late anyway, the cap is 0.
 
 ### Results
 
+[Three runs on an idle machine](../measurements/overload-against-0.4.0.md) followed these.
+
 `test/benchmark/overload.sh` after those changes, on 8 or 9 cores of a machine with a load average of 35 to 105, with data in memory. Each figure is one run, and the capacities were given.
 The script's ramp starts cold, and found 788 for a shop that then served 1,576 without a refusal.
 

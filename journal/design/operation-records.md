@@ -45,7 +45,7 @@ That is about 6 µs a row. 300,000 insertions into a published table on one node
 | 300 | 1.74 (1.63 to 1.86) | 2.27 (2.03 to 2.87) | 0.42 (0.35 to 0.90) | 0.49 (0.43 to 0.71) |
 | 1 | 0.40 (0.36 to 0.46) | 0.77 (0.67 to 0.77) | 0.41 (0.40 to 0.41) | 0.78 (0.71 to 0.84) |
 
-A transaction on published tables also becomes a bulk one after fewer rows, and a slot retains more bytes. The shop's rate with a publication was not measured.
+A transaction on published tables also becomes a bulk one after fewer rows, and a slot retains more bytes. A publication of all tables adds [3 to 12% to the shop's CPU time](../measurements/cost-of-fixes-after-0.4.0.md#with-a-publication).
 
 ## The upgrade
 

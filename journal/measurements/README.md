@@ -42,7 +42,9 @@
 | [Scenarios at half of the sustained rate](scenarios-at-half-rate.md) | Durations, invalid runs and likely causes of the misses |
 | [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
 | [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |
-| [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is within 1% of 0.4.0 at a fixed rate |
+| [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is that of 0.4.0 at a fixed rate; a publication adds 3 to 12% |
+| [Overload against 0.4.0](overload-against-0.4.0.md) | Goodput holds at twice the capacity, but not for the shop at four times or after a kill |
+| [Scenarios after 0.4.0](scenarios-after-0.4.0.md) | Thirteen scenarios, three runs each, and those that did not run |
 | [Where the time goes at the peak](where-the-time-goes.md) | The main job at full size, before and after the changes for speed |
 | [CPU per operation at 1, 10 and 100 times the concurrency](backlog.md) | Which work grows with the backlog |
 | [The sale at full size](sale-at-full-size.md) | 50,000 full checkouts a second on separate machines, while a zone loses power |
