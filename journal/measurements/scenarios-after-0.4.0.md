@@ -9,7 +9,7 @@ Thirteen scenarios ran three times at 4a7f81ad, by [the earlier method](scenario
 
 The withheld time includes [a measurement of the CPU cost](cost-of-fixes-after-0.4.0.md) before each cluster.
 
-- A timeout of 185 s ended the first cluster all three times before `packet-loss` reported, so `cut-link` and `kill-three-nodes` did not start. The logs were not kept, so they do not show whether the time was too short or a scenario hung.
+- A timeout of 185 s ended the first cluster all three times before `packet-loss` reported, so `cut-link` and `kill-three-nodes` did not start. The logs were not kept, so they do not show whether the time was too short or a scenario hung. On another machine, d78ebd39 then completed `packet-loss` once, at 250 checkouts a second.
 - No time remained for the other scenarios: the overload, repricings, sales, retention, and the other faults and background jobs.
 - The backup took longer than its mix of 6 s.
 - Under `slow-leader-delay`, 24 to 26% of one kind of checkout in the slow node's region were slow or failed, if that node's clients and the first 5 s are counted.
