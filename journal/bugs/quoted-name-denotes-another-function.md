@@ -20,8 +20,7 @@ An identifier counts as a type only where the grammar allows one, judged by its 
 At first every identifier counted. A model found, by comparing migrations with PostgreSQL and 0.4.0, that a variable `status` then prevented the renaming of an enum `status`.
 The first rule also missed the cast in `email::email`, where a parameter has the type's name, because `::` is two tokens.
 
-**What remains.** The comparison does not see the row types of tables, names that are built at run time, or the search paths of sessions. A function whose result depends on those is not immutable.
-A model then reproduced a wrong answer by swapping the names of two fields of a table or a composite type that only the body uses: `TestRenamedFieldOfAQuotedBodyStillGivesAnIndexThatMissesRows`.
-No fix was tried. `compareTypes` considers only tables with a column of the changed type, and would have to consider the types that bodies name too.
+**What remains.** The comparison does not see names that are built at run time, or the search paths of sessions. A function whose result depends on those is not immutable.
+The row types of tables [were added later](body-row-type-changes-meaning.md).
 
 **Test.** `internal/sql/ddl/testdata/name_rebinding.sql`.

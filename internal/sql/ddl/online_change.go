@@ -153,7 +153,8 @@ func (s *statement) publishChange(change *jobspb.SchemaChange, job *jobs.Executi
 	s.editor.Put(original)
 	s.choices = decodeChoices(change.Choices)
 	s.editCatalog()
-	if s.rowWork == nil || !schema.Equal(s.rowWork.source, source) {
+	// runQuery is set if an index that has been created meanwhile depends on the table's row type.
+	if s.rowWork == nil || s.runQuery != nil || !schema.Equal(s.rowWork.source, source) {
 		pgerror.Raise(errConcurrentChange)
 	}
 	s.requireExportedParents()

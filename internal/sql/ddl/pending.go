@@ -111,7 +111,7 @@ func (s *statement) hasSameEffect(original *statement) bool {
 	if !slices.EqualFunc(s.result.Notices, original.result.Notices, isSameNotice) {
 		return false
 	}
-	if s.choiceCount != original.choiceCount {
+	if s.choiceCount != original.choiceCount || !s.hasSameStoredResults(original) {
 		return false
 	}
 	for _, oid := range slices.Concat(s.listDependencies(), original.listDependencies()) {

@@ -3,7 +3,6 @@ package ddl
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -11,10 +10,7 @@ import (
 	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
-	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
 // A schema.StoredResult must remain what its expressions return. So a routine, a text search configuration or a type on
@@ -52,6 +48,36 @@ func (s *statement) checkStoredResults() {
 	}
 }
 
+// hasSameStoredResults reports whether the expressions of the tables that s edits mean what they did in original, its earlier
+// run on an older catalog. The transaction's recorded uses cover routines, but not the types and names in their bodies.
+func (s *statement) hasSameStoredResults(original *statement) bool {
+	comparison := *s
+	comparison.base = original.editor.Catalog
+	for _, oid := range s.editor.ListChanged() {
+		relation := comparison.base.GetTable(oid)
+		if relation == nil || s.editor.GetTable(oid) == nil {
+			continue
+		}
+		var expressions []string
+		for _, result := range relation.ListStoredResults() {
+			expressions = append(expressions, result.Expressions...)
+		}
+		isRedefined := func(old schema.Descriptor) bool {
+			current := s.editor.GetDescriptor(old.GetObject().OID)
+			if current == nil || current == old {
+				return false
+			}
+			affects := comparison.compareTypes(old, current)
+			return affects != nil && affects(relation, expressions)
+		}
+		if expressions != nil && (comparison.rebindsNames(relation, expressions) ||
+			slices.ContainsFunc(comparison.base.ListTypeDescriptors(s.resolver.Database), isRedefined)) {
+			return false
+		}
+	}
+	return true
+}
+
 // recordFormerOverloads follows the edits of a statement. It maintains schema.Database.FormerOverloads.
 func (s *statement) recordFormerOverloads() {
 	for _, oid := range s.editor.ListChanged() {
@@ -70,8 +96,7 @@ func (s *statement) recordFormerOverloads() {
 }
 
 func (s *statement) checkRedefinition(relation *schema.Table, r redefinition) (requiresNoRows bool) {
-	// The change of a type also edits the table, and so has waited already.
-	if relation.Change != nil && schema.GetTypeNamespace(r.original) == 0 && r.affects(relation, copyStoredExpressions(relation)) {
+	if s.editor.GetTable(relation.OID).Change != nil && r.affects(relation, copyStoredExpressions(relation)) {
 		pgerror.Raise(errChangeInProgress)
 	}
 	for _, result := range relation.ListStoredResults() {
@@ -98,6 +123,10 @@ func (s *statement) checkRedefinition(relation *schema.Table, r redefinition) (r
 // requireNoRows makes the statement fail with failure if relation has a row, and else keeps it empty until the commit.
 func (s *statement) requireNoRows(relation *schema.Table, failure error) {
 	s.requireRepeatable(fmt.Sprint(relation.PrimaryIndex().StorageID))
+	s.editor.InvalidateUses(relation.OID) // Its writers do not record the row types that their routines use.
+	if s.rowWork != nil {
+		s.rowWork.isOnline = false // A job would finish after the lock has ended.
+	}
 	previous := s.runQuery
 	s.runQuery = func() {
 		pgerror.Raise(s.readRows(relation, 1)(kv.ReadOptions{SeeStatementWrites: true}, func(kv.Pair) error { return failure }))
@@ -112,7 +141,7 @@ func (s *statement) findRedefinition(original, current schema.Descriptor) redefi
 	if original == nil || current == nil && (s.hasCascade() || schema.GetTypeNamespace(original) != 0) {
 		return redefinition{}
 	} else if schema.GetTypeNamespace(original) != 0 {
-		return redefinition{original, s.compareTypes(s.base.GetDefinedType(original), s.editor.GetDefinedType(current))}
+		return redefinition{original, s.compareTypes(original, current)}
 	}
 	isRedefined := false
 	switch old := original.(type) {
@@ -132,32 +161,4 @@ func (s *statement) findRedefinition(original, current schema.Descriptor) redefi
 		return slices.Contains(s.base.ListEvaluationDependencies(relation, mayCall, expressions...), oid) &&
 			(isRedefined || !slices.Contains(s.editor.ListEvaluationDependencies(relation, nil, expressions...), oid))
 	}}
-}
-
-// compareTypes returns redefinition.affects for two versions of a type. The number of its fields matters to any operation
-// but the selection of one. The names of its fields and labels matter only to a routine, which can convert it to text.
-func (s *statement) compareTypes(old, current types.Type) func(*schema.Table, []string) bool {
-	oldFields, fields := old.Definition.Fields, current.Definition.Fields
-	hasOtherFields := !slices.EqualFunc(oldFields, fields, func(a, b types.Field) bool { return a.ID == b.ID })
-	isRenamed := !slices.EqualFunc(oldFields, fields, func(a, b types.Field) bool { return a.Name == b.Name }) ||
-		slices.ContainsFunc(old.Definition.Labels, func(label types.EnumLabel) bool { return types.FindLabel(current.Definition.Labels, label.Text) < 0 })
-	if !hasOtherFields && !isRenamed {
-		return nil
-	}
-	oid := old.Definition.OID
-	isAffected := func(e exec.Expr) bool {
-		call, isCall := e.(*exec.Call)
-		isRoutine := isCall && call.Function.IsRoutine
-		isSelection := isCall && !isRoutine && strings.HasPrefix(call.Function.Name, plan.FieldSelectionPrefix)
-		return (isRoutine || hasOtherFields && !isSelection) &&
-			slices.ContainsFunc(exec.GetArguments(e), func(argument exec.Expr) bool { return argument.Type().DependsOn(oid) })
-	}
-	return func(relation *schema.Table, expressions []string) bool {
-		hasType := slices.ContainsFunc(relation.Columns, func(column schema.Column) bool { return column.Type.DependsOn(oid) })
-		return hasType && slices.ContainsFunc(expressions, func(text string) bool {
-			scope := plan.NewScope(s.newStoredEnvironment(s.base))
-			scope.AddRow(relation, relation.Name)
-			return exec.Contains(pgerror.Must(scope.CompileExpression(parseExpression(text))), isAffected)
-		})
-	}
 }

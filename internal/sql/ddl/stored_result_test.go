@@ -14,6 +14,8 @@ func TestRedefinitionConflictsWithConcurrentResults(t *testing.T) {
 		alterMapping    = "ALTER TEXT SEARCH CONFIGURATION shop ALTER MAPPING FOR asciiword WITH simple"
 		indexByFunction = "CREATE INDEX ON t (normalize_name(name))"
 		indexByWord     = "CREATE INDEX ON t USING gin (to_tsvector('shop', name))"
+		swapFields      = "ALTER TABLE shape RENAME a TO c; ALTER TABLE shape RENAME b TO a"
+		indexByField    = "CREATE INDEX ON t (get_field(name))"
 		insertRow       = "INSERT INTO t VALUES ('running')"
 	)
 	for name, test := range map[string]struct{ setup, storing, redefining string }{
@@ -21,6 +23,9 @@ func TestRedefinitionConflictsWithConcurrentResults(t *testing.T) {
 		"function and index":      {insertRow, indexByFunction, replaceFunction},
 		"configuration and row":   {indexByWord, insertRow, alterMapping},
 		"configuration and index": {insertRow, indexByWord, alterMapping},
+		"row type and row":        {indexByField, insertRow, swapFields},
+		"name and index":          {insertRow, indexByField, "CREATE SCHEMA first; CREATE TABLE first.shape (b text, a text)"},
+		"row type and index":      {insertRow, indexByField, swapFields},
 	} {
 		for order, statements := range map[string][2]string{"storing": {test.storing, test.redefining}, "redefining": {test.redefining, test.storing}} {
 			t.Run(name+"/"+order, func(t *testing.T) {
@@ -28,6 +33,9 @@ func TestRedefinitionConflictsWithConcurrentResults(t *testing.T) {
 					cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
 					block, other := cluster.Connect(1), cluster.Connect(1)
 					servertest.Execute(t, other, `CREATE TABLE t (name text); CREATE TEXT SEARCH CONFIGURATION shop (COPY = english);
+						CREATE TABLE shape (a text, b text);
+						CREATE FUNCTION get_field(text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = first, public
+							AS 'SELECT (ROW($1, NULL)::shape).a';
 						CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
 						CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold_case($1)';`+test.setup)
 					servertest.Execute(t, other, "SET lock_timeout = '2s'")

@@ -18,6 +18,8 @@ type Editor struct {
 	changed map[OID]bool
 	// hasReservedOIDs is set by ReserveOIDs.
 	hasReservedOIDs bool
+	// invalidated has the arguments of InvalidateUses.
+	invalidated []OID
 }
 
 // NewRandomID returns a positive 63-bit number from a generator that the operating system seeds.
@@ -60,6 +62,9 @@ func (e *Editor) Remove(oid OID) {
 	e.changed[oid] = true
 	e.Version = NewRandomID()
 }
+
+// InvalidateUses makes the changes conflict with the transactions that have used the descriptor oid, even if that is unchanged.
+func (e *Editor) InvalidateUses(oid OID) { e.invalidated = append(e.invalidated, oid) }
 
 // Revert undoes every Put and Remove. The allocated OIDs stay allocated.
 func (e *Editor) Revert() {

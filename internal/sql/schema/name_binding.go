@@ -2,7 +2,6 @@ package schema
 
 import (
 	"slices"
-	"strings"
 
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/types"
@@ -72,59 +71,36 @@ func (s *dependencySearch) listDeclaredPaths(routine *Routine) (paths [][]string
 
 // visitTypeNames finds the types that the quoted body of caller may name.
 func (s *dependencySearch) visitTypeNames(caller *Routine) {
-	tokens := parse.ListTokens(caller.Body)
-	for i, token := range tokens {
-		qualifier := ""
-		if i >= 2 && tokens[i-1].Is(".") {
-			qualifier = tokens[i-2].Name
+	tokens := tokenList(parse.ListTokens(caller.Body))
+	for i := range tokens {
+		if name, mayBeType := tokens.parseTypeName(i, caller); mayBeType {
+			s.addMatches(caller, name.qualifier, s.newTypeFinder(name))
 		}
-		if token.Name == "" || qualifier == "" && !mayNameType(tokens, i, caller) {
-			continue
-		}
-		s.addMatches(caller, qualifier, func(namespace OID) []OID {
-			if found, isUserType := s.FindTypeDescriptor(namespace, token.Name).(*UserType); isUserType {
-				return []OID{found.OID}
-			}
-			return nil
-		})
 	}
 }
 
-// expressionKeywords are the words, besides the reserved keywords of SQL, that precede an expression or a variable in PL/pgSQL.
-var expressionKeywords = strings.Fields("begin between by declare elsif foreach if loop return while")
-
-// mayNameType reports whether tokens[index], an unqualified identifier in the body of caller, is where the grammar allows a
-// type: in a cast, before a literal or modifiers, or after the name of a declared variable or column.
-func mayNameType(tokens []parse.Token, index int, caller *Routine) bool {
-	var previous, next parse.Token
-	if index > 0 {
-		previous = tokens[index-1]
+// newTypeFinder returns a function that finds the descriptor that defines name, or its element type, in a namespace.
+func (c *Catalog) newTypeFinder(name typeName) func(namespace OID) []OID {
+	return func(namespace OID) []OID {
+		t, exists := c.findType(namespace, name.name)
+		if !exists {
+			return nil
+		} else if found := c.GetTypeDescriptor(t.Definition.OID); name.mayBeRelation || castDescriptor[*Table](found) == nil {
+			return []OID{found.GetObject().OID}
+		}
+		return nil
 	}
-	if index+1 < len(tokens) {
-		next = tokens[index+1]
-	}
-	switch {
-	case previous.Is(":") || next.IsString || next.Is("("):
-		return true
-	case previous.Is("as"):
-		return next.Is(")") || next.Is("[") || next.Is("array")
-	}
-	isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == tokens[index].Name })
-	followsKeyword := previous.Is(previous.Name) && (types.Keywords[previous.Name] == 'R' || slices.Contains(expressionKeywords, previous.Name))
-	return previous.Name != "" && !followsKeyword && !isParameter
 }
 
 // GetBindingNamespace returns the namespace of a possible NameBinding.Object, and zero for any other descriptor.
 func GetBindingNamespace(descriptor Descriptor) OID {
 	switch d := descriptor.(type) {
-	case *UserType:
-		return d.Namespace
 	case *Routine:
 		return d.Namespace
 	case *SearchConfiguration:
 		return d.Namespace
 	}
-	return 0
+	return GetTypeNamespace(descriptor)
 }
 
 // listVisibleMatches returns the results of find in the search path of resolver that no earlier one hides.

@@ -152,12 +152,9 @@ func (s *dependencySearch) visitRoutine(routine *Routine) {
 
 // visitQuotedText finds the calls in text, which belongs to caller. A literal may be a statement, or name a configuration.
 func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiteral bool) {
-	tokens := parse.ListTokens(text)
+	tokens := tokenList(parse.ListTokens(text))
 	for i, token := range tokens {
-		qualifier := ""
-		if i >= 2 && tokens[i-1].Is(".") {
-			qualifier = tokens[i-2].Name
-		}
+		qualifier := tokens.getQualifier(i)
 		s.hasExecute = s.hasExecute || token.Is("execute") && !isLiteral
 		switch {
 		case token.IsString && !isLiteral:
@@ -167,7 +164,7 @@ func (s *dependencySearch) visitQuotedText(caller *Routine, text string, isLiter
 			s.addMatches(caller, qualifier, func(namespace OID) (oids []OID) {
 				for _, routine := range s.overloads[qualifiedName{namespace, token.Name}] {
 					// A literal may hold only a part of the arguments.
-					if isLiteral || routine.acceptsArgumentCount(countArguments(tokens[i+2:])) && !s.isRuledOut(caller, routine) {
+					if isLiteral || routine.acceptsArgumentCount(tokens.countArguments(i+1)) && !s.isRuledOut(caller, routine) {
 						oids = append(oids, routine.OID)
 					}
 				}
@@ -220,23 +217,6 @@ func (c *Catalog) haveSameResult(routines []*Routine) bool {
 	return t.IsStorable() && !slices.ContainsFunc(routines, differs) && !pgnames.HasName(pgnames.Function, routines[0].Name)
 }
 
-// countArguments takes the tokens that follow the opening parenthesis of a call.
-func countArguments(tokens []parse.Token) (count int) {
-	for i, depth := 0, 0; i < len(tokens); i++ {
-		switch token := tokens[i]; {
-		case token.Is(")") && depth == 0:
-			return count + min(i, 1)
-		case token.Is("("), token.Is("["):
-			depth++
-		case token.Is(")"), token.Is("]"):
-			depth--
-		case token.Is(",") && depth == 0:
-			count++
-		}
-	}
-	return count
-}
-
 // acceptsArgumentCount reports whether a call with count arguments may denote r.
 func (r *Routine) acceptsArgumentCount(count int) bool {
 	inputs := r.ListInputs()
@@ -253,10 +233,15 @@ func unquoteLiteral(text string) string {
 	return strings.ReplaceAll(text, "'", " ")
 }
 
-// addMatches adds the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others
-// except pathNamespaces.
 func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) {
-	var matches []OID
+	for _, oid := range s.listMatches(caller, qualifier, find) {
+		s.add(oid)
+	}
+}
+
+// listMatches returns the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others
+// except pathNamespaces.
+func (s *dependencySearch) listMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) (matches []OID) {
 	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
 		matches = find(namespace.OID)
 	} else if qualifier == "" && s.resolver != nil {
@@ -271,9 +256,7 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 			matches = append(matches, find(listed)...)
 		}
 	}
-	for _, oid := range matches {
-		s.add(oid)
-	}
+	return matches
 }
 
 // addPathNamespaces extends pathNamespaces by those of searchPath, in which "$user" stands for every role.

@@ -230,7 +230,7 @@ func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 
 // listAffected returns the descriptors whose users conflict with the changes of the descriptors changed.
 func (e *Editor) listAffected(changed []OID) []OID {
-	affected := slices.Clone(changed)
+	affected := slices.Concat(changed, e.invalidated)
 	for _, oid := range changed {
 		affected = append(affected, e.listRivalRoutines(oid)...)
 		affected = append(affected, e.listRepublishedTables(oid)...)

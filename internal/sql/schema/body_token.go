@@ -1,0 +1,116 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/types"
+)
+
+// tokenList holds the tokens of a routine's body.
+type tokenList []parse.Token
+
+// get returns the zero token for an index outside l.
+func (l tokenList) get(index int) parse.Token {
+	if index < 0 || index >= len(l) {
+		return parse.Token{}
+	}
+	return l[index]
+}
+
+// getQualifier returns the name that precedes the token at index and a period, or "".
+func (l tokenList) getQualifier(index int) string {
+	if l.get(index - 1).Is(".") {
+		return l.get(index - 2).Name
+	}
+	return ""
+}
+
+// findNameStart returns the index of the first part of the qualified name that ends at index.
+func (l tokenList) findNameStart(index int) int {
+	for l.getQualifier(index) != "" {
+		index -= 2
+	}
+	return index
+}
+
+// findArgumentEnd returns the index of the comma or parenthesis that ends the argument at start, or else len(l).
+func (l tokenList) findArgumentEnd(start int) int {
+	for i, depth := start, 0; i < len(l); i++ {
+		switch token := l[i]; {
+		case depth == 0 && (token.Is(")") || token.Is(",")):
+			return i
+		case token.Is("("), token.Is("["):
+			depth++
+		case token.Is(")"), token.Is("]"):
+			depth--
+		}
+	}
+	return len(l)
+}
+
+// countArguments takes the index of the opening parenthesis of a call.
+func (l tokenList) countArguments(start int) (count int) {
+	if l.get(start + 1).Is(")") {
+		return 0
+	}
+	for ; count == 0 || l.get(start).Is(","); count++ {
+		start = l.findArgumentEnd(start + 1)
+	}
+	return count
+}
+
+// tableKeywords precede a relation whose rows a statement reads or writes.
+var tableKeywords = strings.Fields("from into join only update")
+
+// followsTableKeyword reports whether one of tableKeywords precedes the qualified name that ends at index.
+func (l tokenList) followsTableKeyword(index int) bool {
+	return slices.ContainsFunc(tableKeywords, l.get(l.findNameStart(index)-1).Is)
+}
+
+// typeName is the name of a type, name%ROWTYPE or name.column%TYPE.
+type typeName struct {
+	qualifier, name, column string
+	// start and end delimit its tokens.
+	start, end int
+	// mayBeRelation is false if the name cannot stand for the row type of a relation.
+	mayBeRelation bool
+}
+
+// parseTypeName returns the typeName whose name is at index in the body of caller, unless the neighboring tokens rule out a type.
+func (l tokenList) parseTypeName(index int, caller *Routine) (name typeName, mayBeType bool) {
+	name = typeName{qualifier: l.getQualifier(index), name: l[index].Name, start: l.findNameStart(index), end: index + 1, mayBeRelation: true}
+	switch {
+	case name.name == "":
+		return name, false
+	case l.get(index+1).Is("%") && l.get(index+2).Is("rowtype"):
+		name.end += 2
+	case l.get(index+1).Is(".") && l.get(index+3).Is("%") && l.get(index+4).Is("type"):
+		name.column, name.end = l[index+2].Name, name.end+4
+	default:
+		isTypePosition := l.isTypePosition(name, caller)
+		name.mayBeRelation = isTypePosition && !l.followsTableKeyword(index) && !l.get(name.end).Is("(") && !l.get(name.end).Is(".")
+		return name, isTypePosition || name.qualifier != ""
+	}
+	return name, true
+}
+
+// expressionKeywords are the words, besides the reserved keywords of SQL, that precede an expression or a variable in PL/pgSQL.
+var expressionKeywords = strings.Fields("begin between by declare elsif foreach if loop return while")
+
+// isTypePosition reports whether name, in the body of caller, is where the grammar allows a type: in a cast, before a literal
+// or modifiers, or after the name of a declared variable or column.
+func (l tokenList) isTypePosition(name typeName, caller *Routine) bool {
+	previous, next := l.get(name.start-1), l.get(name.end)
+	switch {
+	case previous.Is(":") || next.IsString || next.Is("("):
+		return true
+	case previous.Is("as"):
+		return next.Is(")") || next.Is("[") || next.Is("array")
+	}
+	isParameter := name.qualifier == "" && slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == name.name })
+	isDeclaration := slices.ContainsFunc([]string{"declare", ";", "constant"}, l.get(name.start-2).Is) || previous.Is("constant")
+	followsKeyword := previous.Is(previous.Name) && (types.Keywords[previous.Name] == 'R' || slices.Contains(expressionKeywords, previous.Name))
+	return previous.Name != "" && !followsKeyword && (!isParameter || isDeclaration)
+}
