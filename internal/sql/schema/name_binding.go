@@ -16,7 +16,7 @@ type NameBinding struct {
 }
 
 // ListNameBindings returns those of all routines that expressions over the row of relation may call. A routine without
-// a SET search_path clause counts with the clauses of all others, and with its own namespace followed by public.
+// a SET search_path clause counts with the clauses of all others, and for a session with its own namespace followed by public.
 func (c *Catalog) ListNameBindings(relation *Table, expressions []string) (bindings []NameBinding) {
 	search := c.searchDependencies(relation, nil, expressions)
 	var callers []*Routine
@@ -34,7 +34,10 @@ func (c *Catalog) ListNameBindings(relation *Table, expressions []string) (bindi
 		}
 		paths := search.listDeclaredPaths(caller)
 		if paths == nil {
-			paths = append([][]string{{c.GetNamespace(caller.Namespace).Name, "public"}}, inheritedPaths...)
+			paths = slices.Clip(inheritedPaths)
+		}
+		if search.mayHaveSessionPath(caller) {
+			paths = append(paths, []string{c.GetNamespace(caller.Namespace).Name, "public"})
 		}
 		for _, path := range paths {
 			resolver := &Resolver{Catalog: c, Database: search.database, User: RootRoleOID, SearchPath: path}

@@ -84,7 +84,7 @@ func (c *Catalog) ListEvaluationDependencies(relation *Table, mayCall func(calle
 }
 
 func (c *Catalog) searchDependencies(relation *Table, mayCall func(caller, callee *Routine) bool, expressions []string) *dependencySearch {
-	s := &dependencySearch{Catalog: c, mayCall: mayCall, database: c.GetNamespace(relation.Namespace).Database}
+	s := &dependencySearch{Catalog: c, mayCall: mayCall, database: c.GetNamespace(relation.Namespace).Database, passesSessionPath: true}
 	for _, text := range expressions {
 		s.visitStoredText(text)
 	}
@@ -99,9 +99,11 @@ func (c *Catalog) searchDependencies(relation *Table, mayCall func(caller, calle
 	for i := 0; i < len(s.found); i++ {
 		hadExecute, pathLength := s.hasExecute, len(s.pathNamespaces)
 		if routine := c.GetRoutine(s.found[i]); routine != nil {
+			s.passesSessionPath = s.mayHaveSessionPath(routine)
 			s.visitRoutine(routine)
 		}
-		if s.hasExecute != hadExecute || len(s.pathNamespaces) != pathLength {
+		if s.hasExecute != hadExecute || len(s.pathNamespaces) != pathLength || s.needsRestart {
+			s.needsRestart = false
 			i = -1 // The literals of all visited routines may be statements, and their names may denote further objects.
 		}
 	}
@@ -117,14 +119,31 @@ type dependencySearch struct {
 	hasExecute bool
 	// pathNamespaces are those in the SET search_path clauses of all visited routines, since a callee inherits that setting.
 	pathNamespaces []OID
+	// sessionCallees are the found objects that can be reached without passing a SET search_path clause. passesSessionPath is
+	// set while add extends them, and needsRestart once it has done so by an object that it had found before.
+	sessionCallees                  []OID
+	passesSessionPath, needsRestart bool
 	// resolver, unless nil, has the one search path in which unqualified names are looked up.
 	resolver *Resolver
 }
 
 func (s *dependencySearch) add(oid OID) {
-	if s.GetDescriptor(oid) != nil && !slices.Contains(s.found, oid) {
+	isFound := slices.Contains(s.found, oid)
+	if s.GetDescriptor(oid) != nil && !isFound {
 		s.found = append(s.found, oid)
 	}
+	if s.passesSessionPath && !slices.Contains(s.sessionCallees, oid) {
+		s.sessionCallees, s.needsRestart = append(s.sessionCallees, oid), s.needsRestart || isFound
+	}
+}
+
+// mayHaveSessionPath is false if only SET search_path clauses decide what the names in the body of routine denote.
+func (s *dependencySearch) mayHaveSessionPath(routine *Routine) bool {
+	return !routine.hasSearchPath() && slices.Contains(s.sessionCallees, routine.OID) || strings.Contains(strings.ToLower(routine.Body), "search_path")
+}
+
+func (r *Routine) hasSearchPath() bool {
+	return slices.ContainsFunc(r.Settings, func(setting Parameter) bool { return setting.Name == "search_path" })
 }
 
 func (s *dependencySearch) visitStoredText(text string) {
@@ -138,11 +157,13 @@ func (s *dependencySearch) visitRoutine(routine *Routine) {
 		s.visitStoredText(*text)
 	}
 	for _, setting := range routine.Settings {
-		switch setting.Name {
-		case "default_text_search_config":
+		if setting.Name == "default_text_search_config" {
 			s.visitQuotedText(routine, setting.Value, true)
-		case "search_path":
-			s.addPathNamespaces(setting.Value)
+		}
+	}
+	for _, oid := range s.listPathNamespaces(routine) {
+		if !slices.Contains(s.pathNamespaces, oid) {
+			s.pathNamespaces = append(s.pathNamespaces, oid)
 		}
 	}
 	if routine.BodyForm == StringBody {
@@ -239,13 +260,21 @@ func (s *dependencySearch) addMatches(caller *Routine, qualifier string, find fu
 	}
 }
 
-// listMatches returns the results of find for the namespace qualifier. Without one, it prefers the namespace of caller to all others
-// except pathNamespaces.
+// listMatches returns the results of find for the namespace qualifier. Without one, it searches the paths that caller can have.
+// For that of a session, it prefers the namespace of caller to all others except pathNamespaces.
 func (s *dependencySearch) listMatches(caller *Routine, qualifier string, find func(namespace OID) []OID) (matches []OID) {
 	if namespace := s.FindNamespace(s.database, qualifier); namespace != nil {
 		matches = find(namespace.OID)
 	} else if qualifier == "" && s.resolver != nil {
 		matches = s.listVisibleMatches(find)
+	} else if qualifier == "" && !s.mayHaveSessionPath(caller) {
+		namespaces := s.pathNamespaces
+		if caller.hasSearchPath() {
+			namespaces = s.listPathNamespaces(caller)
+		}
+		for _, listed := range namespaces {
+			matches = append(matches, find(listed)...)
+		}
 	} else if qualifier == "" {
 		if matches = find(caller.Namespace); matches == nil {
 			for _, other := range s.ListNamespaces(s.database) {
@@ -259,13 +288,12 @@ func (s *dependencySearch) listMatches(caller *Routine, qualifier string, find f
 	return matches
 }
 
-// addPathNamespaces extends pathNamespaces by those of searchPath, in which "$user" stands for every role.
-func (s *dependencySearch) addPathNamespaces(searchPath string) {
-	names, _ := types.ParseSearchPath(searchPath) // A routine with an invalid value cannot run.
-	for _, namespace := range s.ListNamespaces(s.database) {
-		isListed := slices.Contains(names, namespace.Name) || slices.Contains(names, "$user") && s.FindRole(namespace.Name) != nil
-		if isListed && !slices.Contains(s.pathNamespaces, namespace.OID) {
-			s.pathNamespaces = append(s.pathNamespaces, namespace.OID)
+// listPathNamespaces returns those in the SET search_path clause of routine, in which "$user" stands for every role.
+func (s *dependencySearch) listPathNamespaces(routine *Routine) (oids []OID) {
+	for _, name := range slices.Concat(s.listDeclaredPaths(routine)...) {
+		if namespace := s.FindNamespace(s.database, name); namespace != nil && !slices.Contains(oids, namespace.OID) {
+			oids = append(oids, namespace.OID)
 		}
 	}
+	return oids
 }

@@ -219,3 +219,23 @@ ALTER TYPE state RENAME VALUE 'new' TO 'open'
 --> ERROR 2BP01: cannot alter type state because index by_label depends on it
 ALTER TYPE state ADD VALUE 'paid' BEFORE 'closed'
 --> ALTER TYPE
+
+-- A function outside the SET search_path of its only callers is no dependency, even in their own schema.
+CREATE SCHEMA pinned; CREATE FUNCTION pinned.shift(int) RETURNS int IMMUTABLE RETURN $1 + 1; CREATE FUNCTION shift(int) RETURNS int IMMUTABLE RETURN $1;
+  CREATE FUNCTION call_shift(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT shift($1)';
+  CREATE FUNCTION shift_pinned(int) RETURNS int IMMUTABLE LANGUAGE sql SET search_path = pinned AS 'SELECT shift($1) + public.call_shift($1)';
+  CREATE FUNCTION shift_indirectly(int) RETURNS int IMMUTABLE RETURN call_shift($1);
+  CREATE FUNCTION shift_twice(int) RETURNS int IMMUTABLE RETURN shift_indirectly(shift_indirectly($1))
+--> CREATE SCHEMA
+CREATE INDEX by_shift ON orders (shift_pinned(id))
+--> CREATE INDEX
+CREATE OR REPLACE FUNCTION shift(int) RETURNS int IMMUTABLE RETURN $1 + 2
+--> CREATE FUNCTION
+ALTER FUNCTION shift RENAME TO old_shift; ALTER FUNCTION old_shift RENAME TO shift
+--> ALTER FUNCTION
+ALTER FUNCTION pinned.shift STRICT
+--> ERROR 2BP01: cannot alter function pinned.shift(integer) because index by_shift depends on it
+CREATE INDEX by_both_shifts ON orders (shift_pinned(id), shift_twice(id))
+--> CREATE INDEX
+ALTER FUNCTION shift STRICT
+--> ERROR 2BP01: cannot alter function shift(integer) because index by_both_shifts depends on it
