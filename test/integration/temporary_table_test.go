@@ -52,6 +52,35 @@ func TestTemporaryTablesBelongToTheirSession(t *testing.T) {
 	})
 }
 
+func TestEndOfSessionDropsWhatHasARegtypeLiteralOfItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1})
+		owner, other := cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, owner, `CREATE TEMP TABLE item (id int); CREATE VIEW named AS SELECT 'item'::regtype AS type;
+			CREATE TABLE kept (type regtype DEFAULT 'item'::regtype)`)
+		servertest.Execute(t, other, "CREATE VIEW indirect AS TABLE named")
+		servertest.WaitUntilTrue(t, other, 0, "SELECT type::text LIKE 'pg_temp%.item' FROM indirect")
+		owner.Close(t.Context())
+		servertest.WaitUntilTrue(t, other, 3*time.Second, hasNoTemporarySchema)
+		servertest.WaitUntilTrue(t, other, 0, "SELECT array_agg(relname::text) = '{kept}' FROM pg_class WHERE oid >= 16384")
+		servertest.WaitUntilTrue(t, other, 0, "INSERT INTO kept DEFAULT VALUES RETURNING type IS NULL")
+	})
+}
+
+func TestLockedViewWithARegtypeLiteralKeepsNoTemporaryTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1})
+		owner, locker, other := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, owner, "CREATE TEMP TABLE item (id int); CREATE VIEW named AS SELECT 'item'::regtype AS type")
+		servertest.Execute(t, locker, "BEGIN; LOCK named")
+		owner.Close(t.Context())
+		servertest.WaitUntilTrue(t, other, 15*time.Second, hasNoTemporarySchema)
+		servertest.Execute(t, locker, "ROLLBACK")
+		servertest.WaitUntilTrue(t, other, 0, "SELECT type::text = type::oid::text FROM named")
+		servertest.Execute(t, other, "DROP VIEW named")
+	})
+}
+
 func TestTemporaryTablesOfLostSessionsAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion})

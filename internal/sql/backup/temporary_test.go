@@ -15,3 +15,12 @@ func TestBackupOmitsTemporaryTables(t *testing.T) {
 			"SELECT count(*) = 0 FROM pg_namespace WHERE nspname LIKE 'pg_temp%'", "SELECT id = 1 FROM kept")
 	})
 }
+
+func TestBackupKeepsARegtypeLiteralOfATemporaryTableAsANumber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		data := createBackup(t, twoRegions, "CREATE TEMP TABLE scratch (id int); CREATE VIEW named AS SELECT 'scratch'::regtype AS type")
+		target := servertest.Start(t, twoRegions).Connect(1)
+		restoreBackup(t, target, data)
+		expectTrue(t, target, "SELECT type::text = type::oid::text FROM named")
+	})
+}

@@ -78,12 +78,19 @@ func (d *dropper) dropLiteralUsers(original schema.Descriptor) {
 // listLiteralUsers returns the descriptors that have had such a literal before the statement.
 func (s *statement) listLiteralUsers() []schema.Descriptor {
 	if s.literalUsers == nil {
-		hasLiteral := func(text string) bool { return len(schema.ListLiteralObjects(text)) > 0 }
 		s.literalUsers = append([]schema.Descriptor{}, s.base.FilterDescriptors(func(descriptor schema.Descriptor) bool {
-			return slices.ContainsFunc(listStoredTexts(descriptor), hasLiteral)
+			return len(listLiteralObjects(descriptor)) > 0
 		})...)
 	}
 	return s.literalUsers
+}
+
+// listLiteralObjects returns the OID in each such literal of descriptor.
+func listLiteralObjects(descriptor schema.Descriptor) (oids []schema.OID) {
+	for _, text := range listStoredTexts(descriptor) {
+		oids = append(oids, schema.ListLiteralObjects(text)...)
+	}
+	return oids
 }
 
 // listStoredTexts returns the expressions of descriptor, with the query of a view and the stored texts of a routine.

@@ -29,7 +29,8 @@ func bindRoutineCall(call *pg_query.FuncCall, routine *schema.Routine) {
 
 func (s *statement) hasCascade() bool {
 	commandCascades := func(command *pg_query.Node) bool { return isCascade(command.GetAlterTableCmd().GetBehavior()) }
-	return isCascade(s.Statement.GetDropStmt().GetBehavior()) || isCascade(s.Statement.GetDropOwnedStmt().GetBehavior()) ||
+	return s.Statement.GetDiscardStmt() != nil ||
+		isCascade(s.Statement.GetDropStmt().GetBehavior()) || isCascade(s.Statement.GetDropOwnedStmt().GetBehavior()) ||
 		slices.ContainsFunc(s.Statement.GetAlterTableStmt().GetCmds(), commandCascades)
 }
 

@@ -9,11 +9,15 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 )
 
 const temporaryPersistence = "t"
+
+// dependentLockTimeout bounds how long the users of a permanent object delay the removal of a node's temporary tables.
+const dependentLockTimeout = "10s"
 
 // resolveRelationNamespace returns the namespace of the new relation name. It creates that of the session if needed.
 func (s *statement) resolveRelationNamespace(name *pg_query.RangeVar) *schema.Namespace {
@@ -84,8 +88,8 @@ func checkReferencePersistence(child, parent *schema.Table) {
 	}
 }
 
-// checkTemporaryDependencies refuses a permanent object that refers to a temporary relation. So the end of a session
-// changes no other object, and a backup can omit those relations.
+// checkTemporaryDependencies refuses a permanent object that refers to a temporary relation, except by a regtype literal,
+// which stays valid as a number. So a backup can omit those relations, and no other object can prevent their removal.
 func (s *statement) checkTemporaryDependencies() {
 	namespaces := s.editor.ListTemporaryNamespaces()
 	if len(namespaces) == 0 {
@@ -101,7 +105,12 @@ func (s *statement) checkTemporaryDependencies() {
 		for _, other := range others {
 			isDependent = isDependent || strings.Contains(texts, other.Name+".")
 		}
+		literals := listLiteralObjects(descriptor)
 		schema.ReplaceOIDs(descriptor, func(referenced schema.OID) schema.OID {
+			if index := slices.Index(literals, referenced); index >= 0 {
+				literals = slices.Delete(literals, index, index+1)
+				return referenced
+			}
 			relation := s.editor.GetTable(referenced & schema.MaxAllocatedOID)
 			if relation == nil {
 				relation, _ = s.editor.GetIndex(referenced)
@@ -119,19 +128,64 @@ func (s *statement) dropTemporaryRelations() {
 		return s.IsCommitAction && t.OnCommit != schema.DropRelation
 	})
 	(&dropper{statement: s, cascades: true}).dropRelations(relations...)
+	s.dropRoutineDependents()
 	s.result.Notices = nil
 }
 
 // DropTemporaryNamespaces drops the namespaces with names, which no session uses any more.
 func (m *Manager) DropTemporaryNamespaces(ctx context.Context, names ...string) error {
-	return m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		base := pgerror.Must(m.catalogs.LockCatalog(ctx, txn))
-		editor := base.Edit()
-		for _, namespace := range base.ListTemporaryNamespaces() {
-			if slices.Contains(names, namespace.Name) {
-				editor.RemoveTemporaryNamespace(namespace)
+	var base *schema.Catalog
+	var used []*schema.Namespace
+	removeNamespaces := func(keepsUsed bool) error {
+		return m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+			base, used = pgerror.Must(m.catalogs.LockCatalog(ctx, txn)), nil
+			editor := base.Edit()
+			for _, namespace := range base.ListTemporaryNamespaces() {
+				if !slices.Contains(names, namespace.Name) {
+					continue
+				} else if keepsUsed && hasOutsideLiteral(base, namespace) {
+					used = append(used, namespace)
+				} else {
+					editor.RemoveTemporaryNamespace(namespace)
+				}
 			}
+			pgerror.Raise(m.saveEdits(ctx, txn, base, editor))
+		})
+	}
+	if err := removeNamespaces(true); err != nil || used == nil {
+		return err
+	}
+	for _, namespace := range used {
+		if err := m.discardWithDependents(ctx, base, namespace); err != nil {
+			m.config.Logger.Warn("objects keep regtype literals of dropped temporary tables", "schema", namespace.Name, "error", err)
 		}
-		pgerror.Raise(m.saveEdits(ctx, txn, base, editor))
+	}
+	return removeNamespaces(false)
+}
+
+// hasOutsideLiteral reports whether an object outside namespace has a regtype literal of one of its relations.
+func hasOutsideLiteral(catalog *schema.Catalog, namespace *schema.Namespace) bool {
+	isInside := func(oid schema.OID) bool {
+		return schema.GetTypeNamespace(catalog.GetTypeDescriptor(oid)) == namespace.OID
+	}
+	return len(catalog.FilterDescriptors(func(descriptor schema.Descriptor) bool {
+		return schema.GetTypeNamespace(descriptor) != namespace.OID && slices.ContainsFunc(listLiteralObjects(descriptor), isInside)
+	})) > 0
+}
+
+// discardWithDependents runs DISCARD TEMP for the ended session of namespace.
+func (m *Manager) discardWithDependents(ctx context.Context, catalog *schema.Catalog, namespace *schema.Namespace) error {
+	session := &jobspb.Session{
+		Database: namespace.Database, SessionRole: schema.RootRoleOID, ProcessId: namespace.ProcessID, TemporaryNamespace: namespace.Name,
+		Settings: map[string]string{"lock_timeout": dependentLockTimeout},
+	}
+	return m.config.Sessions.RunRequest(ctx, session, catalog, "DISCARD TEMP", func(request *Request) error {
+		command := m.newCommand(request)
+		return command.commitEdits(ctx, func(txn kv.Txn) *statement {
+			s := command.newLockingStatement(ctx, txn)
+			s.editCatalog()
+			s.save()
+			return s
+		})
 	})
 }
