@@ -498,6 +498,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A function that an index called through an inherited search path could be replaced](inherited-search-path-hides-callee.md) | The paths of all callers count |
 | [An index missed rows once a name in a quoted body denoted another function](quoted-name-denotes-another-function.md) | Bindings are compared before and after the statement |
 | [An index missed rows after a row type in its function changed](body-row-type-changes-meaning.md) | The check follows types through bodies and signatures |
+| [A polymorphic function returned a value outside its domain](polymorphic-result-skips-domain.md) | A routine's polymorphic types keep their domain |
+| [A function outside an index's search path could not be replaced](function-outside-path-is-a-dependency.md) | The caller's schema counts only under a session's path |
+| [A view could not have a `regtype` literal of a temporary table](temporary-regtype-literal-refused.md) | It can, and is dropped with the table |
 | [A recovery could fill the disk of a survivor](replay-fills-disk.md) | A replay stops at half of the reserve, and is repeated alone |
 | [Valid statements failed as mistakes](valid-statements-fail-as-mistakes.md) | `oids = false` is accepted, and absent features get `0A000` |
 | [A scenario reported success before its fault](scenario-succeeds-before-its-fault.md) | The mix must continue after the fault |

@@ -13,18 +13,6 @@ import (
 
 var singleNode = servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1}
 
-// PostgreSQL gives 23514.
-func TestPolymorphicResultStillGivesAValueOutsideItsDomain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection := servertest.Start(t, singleNode).Connect(1)
-		servertest.Execute(t, connection, `CREATE DOMAIN positive AS int CHECK (VALUE > 0);
-			CREATE FUNCTION negate(value anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN -value; END'`)
-		if _, err := connection.Exec(t.Context(), "SELECT negate(1::positive)"); err != nil {
-			t.Errorf("error %v, expected the unchecked result; %s", err, removalHint)
-		}
-	})
-}
-
 // PostgreSQL moves the child to the other partition.
 func TestCascadedMoveBetweenPartitionsStillGivesAFalseError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

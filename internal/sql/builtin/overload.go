@@ -29,12 +29,40 @@ func SelectOverloads(overloads []*Function, arguments []types.Type) []*Function 
 	return selectCandidates(overloads, arguments)
 }
 
-// Instantiate returns a copy of f in which arguments have determined the polymorphic types.
+// Instantiate returns a copy of f in which arguments have determined the polymorphic types, with their domains.
 func (f *Function) Instantiate(arguments []types.Type) (*Function, error) {
-	if _, isConsistent := bindPolymorphicTypes(f, arguments); !isConsistent {
+	binding, isConsistent := bindPolymorphicTypes(f, arguments)
+	if !isConsistent {
 		return nil, pgerror.New(pgerrcode.DatatypeMismatch, "the polymorphic arguments of %s are not all alike", f.Name)
 	}
-	return instantiateFunction(*f, arguments)
+	if domain, exists := findCommonDomain(f, arguments, false); exists {
+		binding.element, binding.array = domain, types.Type{}
+	}
+	if domain, exists := findCommonDomain(f, arguments, true); exists {
+		binding.compatible = domain
+	}
+	return binding.instantiateFunction(*f, arguments)
+}
+
+// findCommonDomain returns the domain, if any, that all typed arguments of the anycompatible or else the anyelement family have
+// as their type or element type. Unlike a built-in function, a routine can make up a value, which that domain must check.
+func findCommonDomain(f *Function, arguments []types.Type, isCompatibleFamily bool) (domain types.Type, exists bool) {
+	for i, argument := range arguments {
+		parameter := f.getParameter(i)
+		isCompatible := parameter.Is(types.AnyCompatible) || parameter.Is(types.AnyCompatibleArray)
+		if isUnknown(argument) || !isPolymorphic(parameter) || parameter.Is(types.Any) || isCompatible != isCompatibleFamily {
+			continue
+		} else if isPolymorphicArray(parameter) {
+			argument = argument.Element()
+		}
+		if !argument.HasDomain() || exists && argument.GetCatalogOID() != domain.GetCatalogOID() {
+			return types.Type{}, false
+		}
+		if domain, exists = argument, true; !domain.IsDomain() {
+			domain = domain.WithoutModifier()
+		}
+	}
+	return domain, exists
 }
 
 // IsPolymorphic reports whether t is anyelement or a related pseudo-type.

@@ -257,14 +257,18 @@ func (b polymorphicBinding) substitute(t *types.Type) (err error) {
 // instantiateFunction replaces the variadic and polymorphic types of f by concrete ones.
 func instantiateFunction(f Function, arguments []types.Type) (*Function, error) {
 	binding, _ := bindPolymorphicTypes(&f, arguments)
+	return binding.instantiateFunction(f, arguments)
+}
+
+func (b polymorphicBinding) instantiateFunction(f Function, arguments []types.Type) (*Function, error) {
 	parameters := make([]types.Type, len(arguments))
 	pending := []*types.Type{&f.Result}
 	for i, argument := range arguments {
 		parameters[i] = f.getParameter(i)
 		if parameters[i].Is(types.Any) && isUnknown(argument) && f.Name != "pg_typeof" {
 			parameters[i] = types.Text
-		} else if parameters[i].Is(types.AnyArray) && isUnknown(argument) && binding.domainArray.OID != 0 {
-			parameters[i] = binding.domainArray
+		} else if parameters[i].Is(types.AnyArray) && isUnknown(argument) && b.domainArray.OID != 0 {
+			parameters[i] = b.domainArray
 		} else if parameters[i].Is(types.Any) && argument.HasDomain() {
 			parameters[i] = argument
 		} else if parameters[i].Is(types.Any) || parameters[i].Is(argument) && !parameters[i].HasDomain() {
@@ -282,7 +286,7 @@ func instantiateFunction(f Function, arguments []types.Type) (*Function, error) 
 		pending = append(pending, &f.Columns[i].Type)
 	}
 	for _, t := range pending {
-		if err := binding.substitute(t); err != nil {
+		if err := b.substitute(t); err != nil {
 			return nil, err
 		}
 	}

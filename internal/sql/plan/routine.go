@@ -281,6 +281,8 @@ func (s *Scope) bindRoutineCall(call *pg_query.FuncCall, c *routineCandidate, gi
 	for i, t := range declared.Arguments {
 		if !builtin.IsPolymorphic(t) && !t.Is(types.Record) {
 			function.Arguments[i] = t
+		} else if given := arguments[i].Type(); given.HasDomain() && given.IsExactly(function.Arguments[i]) {
+			continue // An outer join may have given a NOT NULL domain a NULL.
 		}
 		arguments[i] = s.coerce(arguments[i], function.Arguments[i], builtin.Assignment)
 	}
