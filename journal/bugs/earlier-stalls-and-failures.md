@@ -17,7 +17,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H3 | Healing a cut on 300 nodes stalls another region for 1.3 s | Open. Not reproduced in a brief attempt on one machine. No script |
 | H4 | 100 concurrent bulk transactions get no answer for 15 s | Speed only: the deadlocks are real and [no waiter starves](slow-lock-queues.md). progress/bulk-transactions-stall.py shows the delay |
 | H5 | A deadlock victim's retry closes the same cycle again | Not reproduced in a brief attempt. No script |
-| H6 | Locks on a regional and a global row in different orders take seconds | Speed only: the deadlocks are real, and [all commit in order](slow-lock-queues.md). progress/regional-and-global-deadlocks.py shows the delay |
+| H6 | Locks on a regional and a global row in different orders take seconds | Speed only: the deadlocks are real, and [all commit in order](slow-lock-queues.md). `TestOppositeLockOrderOfARegionalAndAGlobalRowStillGivesAStall` shows the delay |
 | H7 | Local locks on a hot row queue without bound | Speed only: [the queue is fair](slow-lock-queues.md), and `lock_timeout` and the limit of waiters bound it. progress/local-lock-queue-grows.py shows the delay |
 | H8 | Five nodes that were short of CPU collapsed under price changes | Open, not attempted. No script |
 | H9 | A long hold of one group's mutex stops the proposals of all groups | [Fixed](busy-group-stops-node.md) |
@@ -32,7 +32,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H18 | Long readers delay a range move, and a hand-over refuses writes | The delay is speed only: no time is promised for a move. The writers' bound is [mostly fixed](move-blocks-writers.md): `TestMoveAwaitsAnOpenReservationWithoutBlockingWriters` |
 | H19 | A busy leader with a slow network is not replaced | [Fixed](../design/slow-leaders.md#limits) |
 | H20 | Global voters that receive few packets keep changing leaders | Open, not attempted. No script |
-| H21 | A failure of the global leader stalls some reads for 1 s | Open. Reproduced; a fix needs another commit phase: faults/global-failover-stalls-reads.py |
+| H21 | A failure of the global leader stalls some reads for 1 s | Open. Reproduced; a fix needs another commit phase: `TestGlobalFailoverStillGivesAStalledLocalRead` |
 | H22 | A parallel call may miss a change of leader (from reading the former router) | Open, not attempted. No script |
 | H23 | A slow disk read may delay a connection's other requests (from reading older code) | Open, not attempted. No script |
 | H24 | Draining a long lock queue is quadratic, and made other rows unavailable | [Fixed](long-queue-stalled-group.md) for timeouts: `TestCancellationsInALongQueueShareOneRetry`. A release still visits every waiter, but those passes do not accumulate |
@@ -52,7 +52,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | B5 | Goodput under overload fell to 74% | Speed only: 80% is a benchmark's goal, and the guarantees name no goodput |
 | B6 | A sudden overload gave `40003` and `58R01`, not only `53000` | Open, not attempted. No script |
 | B7 | Cross-region blocks that lock a hot row get `53400`, possibly for minutes | [Fixed later](hot-row-refused-every-retry.md). Reproduced in 3 of 3 runs on 78b5410, where one client was refused at each of 83 to 168 attempts, and not in 1 without other writers. No fix attempted: the refusal is the [budget](../../docs/contention.md#the-budget) at work. Each admitted block stops the row for half a second, so serving the three clients of progress/hot-row-refuses-every-retry.py within 20 retries each would stop its buyers for most of the time |
-| B8 | Losers of a race for a unique key get `40P01`, or `23505` after seconds | [Fixed](unique-race-false-deadlock.md) for `40P01`, unless a fault delays a withdrawal by over 1 s: `TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey`. The delay is speed only, since lock waits have no promised bound: progress/unique-race-deadlock.py |
+| B8 | Losers of a race for a unique key get `40P01`, or `23505` after seconds | [Fixed](unique-race-false-deadlock.md) for `40P01`, unless a fault delays a withdrawal by over 1 s: `TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey`. The delay is speed only, since lock waits have no promised bound: `TestRaceForAUniqueKeyStillGivesAStall` |
 | B9 | Such a loser silently releases its earlier row locks | [Fixed](unique-race-released-locks.md): `TestRaceForAUniqueKeyKeepsEarlierLocks` |
 | B10 | Blocks that only read get `40001` | Fixed for [old snapshots](aged-snapshot-failed.md) (`TestOldReadingBlockFailsOnlyForASecondUncertainRow`) and [later changes](reader-moved-past-uncertainty-limit.md) (`TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit`). Open, with no script, if both rows change within the clock bound: S5 then requires a newer snapshot, and the client has already seen the older one |
 | B11 | An application that never retries loses some of its first checkouts to `40001` | Open. One run on 78b5410 gave `40001` to 6 of the first 48 blocks that read and then wrote one row, and lost no update. No script: it breaks no promise, since the docs require clients to retry such blocks |
@@ -88,7 +88,7 @@ On 3260751, 32 runs (1,027,623 transactions, 336 faults) and 1,000 simulation se
 | F8 | `TestS5UncertaintyUsesThePrepareTime` passes without its rule | [Fixed](weakened-checks.md): it detects its mutation again |
 | F9 | `TestS16HoldThatTurnsLocalWaitsForThePrecedingLock` passes without its rule | Open, not attempted. No script. `TestS16PrecededHoldCoversNoLocalPrepare` [covers the rule](../design/core-layout.md) |
 | F10 | `TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs | Open, not attempted. No script. The test [repeats its scenario](../design/lock-liveness.md) three times |
-| F11 | A clock that keeps making small steps stops its node from serving | Open, [one attempt failed](open-cut-and-timeout-bugs.md#attempts-that-failed): faults/repeated-small-clock-steps.py |
+| F11 | A clock that keeps making small steps stops its node from serving | Open, [one attempt failed](open-cut-and-timeout-bugs.md#attempts-that-failed): `TestRepeatedSmallClockStepStillGivesAFalseError` |
 | F12 | Scenarios with a slow leader or a cut missed their bounds, mostly on contended cores | Open, not attempted. No script of its own; see H19 |
 | F13 | Writes stalled for a second on a store of 22 GB with a shared disk | Speed only: the docs allow write throttling of up to 2 minutes |
 | F14 | A dropped table's space returns after five to six minutes | Speed only: the docs promise about six minutes |

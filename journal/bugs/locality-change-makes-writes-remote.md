@@ -6,4 +6,4 @@ Found by a model checking a record of requests. During an online change of `home
 
 **Open.** No fix was tried. Writers would have to log changed keys locally, for the backfill to copy before it publishes.
 
-**Test.** `progress/locality-change-makes-writes-remote.py`, an expected failure.
+**Test.** `TestChangeOfHomeRegionStillGivesLocalWritesThatNeedTheNewHome`, an expected failure.

@@ -1,7 +1,7 @@
 # Open refusals and delays in cuts and failovers
 
 Found by models testing faults and comparing the promises. Each is an error or a delay, and none is a wrong answer. This analysis comes from reading the code and the safety rules:
-none of the options in the table was built, and it does not show that no fix exists. The names are scripts of `test/knownissues/testdata`.
+none of the options in the table was built, and it does not show that no fix exists. The names are present or former scripts of `test/knownissues/testdata`.
 
 | Bug | Why the simple fix is unsafe or insufficient | What a fix needs |
 | --- | --- | --- |

@@ -1,5 +1,6 @@
 // Package knownissues holds the expected failures: one script for each open bug that docs/known-issues.md lists.
-// SCRIPT BINARY NEW_DIRECTORY exits with 1 if its bug shows, 0 if not, and 2 if it could not run.
+// SCRIPT BINARY NEW_DIRECTORY prints BUG and exits with 1 if its bug shows. Otherwise it prints PASS or OK and exits
+// with 0, or SETUP FAILED and exits with 2.
 package knownissues
 
 import (
