@@ -42,6 +42,18 @@ func TestLongPipelineAndCopyAreReplayed(t *testing.T) {
 	})
 }
 
+// The request for the data of COPY delivers the query's result, so the server cannot replay it.
+func TestConflictAfterAQueryAndACopyStoresNoRow(t *testing.T) {
+	runSequenceTest(t, func(t *testing.T, store *faultyStore, client, _ *pgx.Conn) {
+		failCommits(store.Store, 1, "40001")
+		response := exchangeMessages(t, client, `SELECT v FROM t WHERE k = 1; COPY t FROM STDIN; UPDATE t SET v = 9 | CopyData "3\t3\n" | CopyDone`)
+		if !strings.HasSuffix(response, "ERROR 40001 | Ready I") {
+			t.Errorf("got %s, expected 40001", response)
+		}
+		expectInteger(t, client, "SELECT count(*) FROM t WHERE k = 3 OR v = 9", 0)
+	})
+}
+
 // The retry fails at the first statement, so the client takes the later messages for skipped.
 func TestFailedReplayUndoesLaterParseAndClose(t *testing.T) {
 	runSequenceTest(t, func(t *testing.T, store *faultyStore, client, rival *pgx.Conn) {

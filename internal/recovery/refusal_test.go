@@ -117,6 +117,10 @@ func TestS20UnreplicatedTableIsKeptWholeOnlyIfItIsExported(t *testing.T) {
 				if export == "replicated" {
 					requireRefusal(t, cluster, 1, options, "stock comes from the backup")
 					requireRefusal(t, cluster, 1, acceptLoss("eu-west"), "stock is not exported")
+					options.AcceptsPartialTransactions = true
+					requireOutput(t, cluster, 1, options, "Transactions cannot be kept whole: .*stock comes from the backup",
+						"stock +the backup", "orders +the log", "Recovered")
+					expectTrue(t, cluster.Connect(1), "SELECT available = 1 FROM stock", "SELECT count(*) = 1 FROM orders")
 					return
 				}
 				requireOutput(t, cluster, 1, options, "stock +the log", "Zero loss is certified")

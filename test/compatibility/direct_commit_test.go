@@ -21,5 +21,7 @@ func TestDirectCommitsOfRelease030AreResolved(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT array_agg(available ORDER BY id) = '{9,10,9}' FROM stock")
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT array_agg(id ORDER BY id) = '{0,1,3}' FROM orders")
 		servertest.Execute(t, connection, "UPDATE stock SET available = 0")
+		_, err := connection.Exec(t.Context(), "SET direct_commit = on")
+		testutil.ExpectError(t, err, "42704")
 	})
 }

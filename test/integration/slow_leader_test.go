@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/clusterid"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/transport/link"
 )
@@ -45,6 +46,22 @@ func TestDelayedLeaderHandsOverAndStaysAFollower(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every node reports that it has no spare processor, so load balancing gives the leader no reason to hand over.
+func TestBusySlowLeaderHandsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		cluster := servertest.Start(t, servertest.Options{Configure: func(_ clusterid.NodeID, config *server.Config) {
+			config.Placement.MeasureBusyTime = func() time.Duration { return time.Since(startTime) }
+		}})
+		createStock(t, cluster, 0)
+		_, local := delayStockLeader(t, cluster, 100*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		local.takeMaxLatency()
+		time.Sleep(10 * time.Second)
+		local.expectMaxLatency("later local reservations", 25*time.Millisecond)
+	})
 }
 
 func TestSlowLeaderHandsOverToAVoterThatIsHeldDown(t *testing.T) {

@@ -1,4 +1,5 @@
-// Command mutation removes each safety rule from the code in turn, and checks that its test fails.
+// Command mutation removes each safety rule from the code in turn, and checks that its test fails,
+// and that the same build of the test passes with no rule removed.
 // It builds with overlays, so it changes no source file. Run it from the repository's root:
 //
 //	go run ./test/mutation [-count N] [TEST_NAME_PREFIX]
@@ -20,6 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 )
+
+const maxControlRunCount = 2
 
 var (
 	runCount = flag.Int("count", 1, "runs of each test, all of which must detect the mutation")
@@ -69,13 +72,19 @@ func checkMutations(selected []mutation) error {
 	for _, m := range separate {
 		checks.Go(func() error { return m.reportResult(func() error { return m.checkWithOwnBuild(outputDirectory) }) })
 	}
+	hasControl := map[[2]string]bool{}
 	for index, m := range schemata.mutations {
+		binary := binaries[m.testPackage]
+		if key := [2]string{m.testPackage, m.test}; !hasControl[key] {
+			hasControl[key] = true
+			checks.Go(func() error { return m.checkControl(binary) })
+		}
 		checks.Go(func() error {
-			return m.reportResult(func() error { return m.requireDetection(binaries[m.testPackage], strconv.Itoa(index)) })
+			return m.reportResult(func() error { return m.requireDetection(binary, strconv.Itoa(index)) })
 		})
 	}
 	if checks.Wait() != nil {
-		return errors.New("not every mutation was detected")
+		return errors.New("a mutation was not detected, or a test failed without its mutation")
 	}
 	return nil
 }
@@ -121,10 +130,10 @@ func (m mutation) checkWithOwnBuild(outputDirectory string) error {
 // requireDetection runs m.test in binary with selectorVariable set to selector, and returns an error unless it fails.
 func (m mutation) requireDetection(binary, selector string) error {
 	for run := range *runCount {
-		command := exec.Command(binary, "-test.failfast", "-test.timeout=5m", "-test.run=^"+m.test+"$")
-		command.Dir = filepath.Join("internal", m.testPackage)
-		command.Env = append(command.Environ(), selectorVariable+"="+selector)
-		output, _ := command.CombinedOutput() // The output tells a failed test from a timeout or a crash.
+		output, _ := m.runTest(binary, selector) // The output tells a failed test from a timeout or a crash.
+		if _, isHistoryTest := historyTestFlags[m.test]; isHistoryTest && !bytes.Contains(output, []byte(historyViolation)) {
+			return fmt.Errorf("run %d of the test did not report %q without %q:\n%s", run+1, historyViolation, m.original, output)
+		}
 		// An assertion that fails on a goroutine of the server ends the process before the test reports.
 		violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
 		if !violatesInvariant && !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
@@ -132,4 +141,30 @@ func (m mutation) requireDetection(binary, selector string) error {
 		}
 	}
 	return nil
+}
+
+// checkControl runs m.test in binary with no mutant selected. A test that the shared build breaks would otherwise
+// seem to detect all its mutations. Such a test fails in every run, so a single failure is only printed.
+func (m mutation) checkControl(binary string) error {
+	for range maxControlRunCount {
+		start := time.Now()
+		output, err := m.runTest(binary, "")
+		if err == nil {
+			fmt.Printf("ok   %s passes without a mutation (%.1fs)\n", m.test, time.Since(start).Seconds())
+			return nil
+		}
+		fmt.Printf("WARN %s failed without a mutation: %v\n%s\n", m.test, err, output)
+	}
+	err := fmt.Errorf("%s failed all %d runs without a mutation", m.test, maxControlRunCount)
+	fmt.Println("FAIL", err)
+	return err
+}
+
+// runTest runs m.test once in binary, with selectorVariable set to selector.
+func (m mutation) runTest(binary, selector string) (output []byte, _ error) {
+	command := exec.Command(binary, "-test.failfast", "-test.timeout=5m", "-test.run=^"+m.test+"$")
+	command.Args = append(command.Args, historyTestFlags[m.test]...)
+	command.Dir = filepath.Join("internal", m.testPackage)
+	command.Env = append(command.Environ(), selectorVariable+"="+selector)
+	return command.CombinedOutput()
 }

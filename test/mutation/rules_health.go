@@ -1,6 +1,7 @@
 package main
 
 var healthMutations = []mutation{
+	{integrationPackage, "TestBusySlowLeaderHandsOver", "transport/latency.go", " || !mayBeLoad {", " || (false && mayBeLoad) {"},
 	{"health", "TestDrainThatWouldLoseAQuorumNeedsForce", "health/stop.go", "voter == node || ", ""},
 	{"health", "TestBriefOutageOfAGroupLeavesItsRegionReady", "health/groups.go", ">= minFaultDuration", ">= 0"},
 	{"health", "TestNodeThatCannotReachItsLeadersIsNotReady", "health/groups.go", "!m.reachesQuorum(group)", "false"},

@@ -3,17 +3,20 @@ package ddl_test
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql"
 	"regionsql/internal/testutil"
 )
 
 // The test measures the CPU time of the process, so it is not parallel.
-func TestManyChecksTakeLinearTimeAndCanBeCanceled(t *testing.T) {
+func TestManyChecksTakeLinearTime(t *testing.T) {
 	testutil.SkipIfShort(t, "the test takes several seconds")
 	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	createTable := func(name string, checkCount int) (cpuTime time.Duration, err error) {
@@ -30,10 +33,19 @@ func TestManyChecksTakeLinearTimeAndCanBeCanceled(t *testing.T) {
 	if longTime > 40*shortTime {
 		t.Error("10 times as many checks took over 40 times as long")
 	}
+}
 
-	servertest.Execute(t, connection, "SET statement_timeout = '10ms'")
-	canceledTime, err := createTable("canceled", 10_000)
-	if servertest.GetSQLState(err) != pgerrcode.QueryCanceled || canceledTime > longTime/2 {
-		t.Errorf("got %v after %v of CPU, expected 57014 in much less than %v", err, canceledTime, longTime)
-	}
+// The timeout expires while the block reserves an OID. Unless it stops among its checks, the last gives 42703.
+func TestStatementIsCanceledAmongItsChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewStore()
+		connection := pgwiretest.Start(t, pgwiretest.Options{Engine: sql.Config{Store: store}}).Connect(t)
+		servertest.Execute(t, connection, "SET statement_timeout = '10ms'; BEGIN")
+		store.BeforeCommit = func() error {
+			time.Sleep(time.Second)
+			return nil
+		}
+		_, err := connection.Exec(t.Context(), "CREATE TABLE t (n int"+strings.Repeat(", CHECK (n > 0)", 100)+", CHECK (absent > 0))")
+		testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
+	})
 }
