@@ -351,7 +351,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A direct commit with a remote hold caused a needless rollback](dependent-attempt-hides-partial-commit.md) | Each summary names its own group |
 | [After two moves, a recovery brought deleted rows back](two-moves-undo-healthy-deletes.md) | A complete later source replaces earlier ones |
 | [After two moves and two lost regions, a recovery dropped rows](recovered-source-drops-moved-rows.md) | A fence records how complete the rebuilt group is |
-| [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
+| [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counted it; `direct_commit` was then removed |
 | [A recovery rolled back a direct commit that had only read another lost region](rollback-for-read-only-participant.md) | That rollback is reverted |
 | [A pending direct commit prevented a recovery's rollback](pending-direct-commit-prevents-rollback.md) | The recovery aborts it in that case |
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
@@ -399,9 +399,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
 | [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
-| [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
+| [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | The witnesses' log is replayed |
 | [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
-| [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | Open |
+| [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | The witnesses' log is replayed |
 | [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [Inserts of explicit keys starved the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | After a conflict the run starts with an incomplete record |
@@ -409,12 +409,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computed its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | The select list runs at `FETCH` |
 | [Unrelated DDL failed the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | A fetch verifies its use of the schema, as `COPY` does |
-| [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
+| [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | The check compares the generated values |
 | [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Unspecified in PostgreSQL, and documented |
 | [A login did not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | The handshake truncates both names |
 | [Unrelated DDL failed a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | A type name needs no dependency on the whole catalog |
-| [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
-| [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
+| [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | `direct_commit` was removed |
+| [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | The first plan names the other region, whose recovery is refused |
 | [`IN` evaluated a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Constant operands of `AND` and `OR` run first |
 | [The remaining cases of lost data and wrong answers in SQL](inventory-of-remaining-cases.md) | An inventory of the remainders in these entries, and of further leads |
 | [Wrong assumptions about the protocol and the grammar](protocol-and-grammar-mismatches.md) | `Execute` without `Sync`, half-closed sockets, and the syntax of version 17 |

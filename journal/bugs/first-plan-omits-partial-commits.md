@@ -1,4 +1,4 @@
-# Open: The first recovery of two lost regions does not count partial commits of the global log
+# The first recovery of two lost regions does not count partial commits of the global log
 
 **Found by** a model testing the open leads of earlier testers.
 
@@ -7,6 +7,6 @@ counted 8, the number kept in part. By then the operator could no longer decide 
 
 **Cause.** `countRemotePartialCommits` in `internal/recovery` compares the copies of another lost region only with direct commits, and `countPartialGlobalCommits` reads only those of the region under recovery.
 
-**Fix.** None yet.
+**Fix.** A recovery [replays the logs to one timestamp](../design/replay-to-one-timestamp.md), or refuses. The first plan says if the recovery of another lost region cannot keep transactions whole.
 
-**Test.** `test/knownissues/testdata/regions/first-plan-omits-partial-commits.py`, an expected failure.
+**Test.** `TestS20LossOfMoreRegionsThanToleratedIsRefusedAndTheNodesCanReturn` requires that line in the first recovery, and the refusal of the second.

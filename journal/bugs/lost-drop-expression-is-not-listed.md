@@ -1,4 +1,4 @@
-# Open: A recovery does not list the rows of a lost `DROP EXPRESSION`
+# A recovery does not list the rows of a lost `DROP EXPRESSION`
 
 **Found by** a model testing the open leads of earlier testers.
 
@@ -8,6 +8,6 @@ The next `UPDATE` that assigns an input replaces the value with 20.
 
 **Cause.** `FindInvalidRows` in `internal/sql/dml/integrity.go` evaluates the generated columns on a clone of the row, and does not compare the results with the stored values.
 
-**Fix.** None yet. A plain comparison would also list the values that `ALTER TYPE` has converted, which may differ from the expression. Repeating the `ALTER TABLE` repairs the table.
+**Fix.** `findWrongGeneratedValues` lists the rows whose stored value differs from the expression.
 
-**Test.** `test/knownissues/testdata/operator/lost-drop-expression-is-not-listed.py`, an expected failure.
+**Test.** `TestS21RecoveryListsTheRowsOfALostDropExpression`.

@@ -1,4 +1,4 @@
-# Open: a recovery rolls back commits that only read a group whose copy lags
+# A recovery rolls back commits that only read a group whose copy lags
 
 **Found by** a model that looked for the cause of [a needless rollback](rollback-for-read-only-participant.md) elsewhere.
 
@@ -9,7 +9,9 @@ Without the reads it kept 20. The plan prints the earlier timestamp for `orders`
 **Cause.** `findPartialLocalCommits` in `internal/recovery/outcomes.go` counts a commit as partial if any participant's copy lacks it.
 `PrepareRequest.Participants` and the stored outcomes do not tell readers from writers.
 
-**Fix.** Open. A model built three prototypes, and none was kept.
+**Fix.** A recovery no longer searches for a rollback. It [replays the logs to one timestamp](../design/replay-to-one-timestamp.md), so a lagging copy discards no commit.
+
+**Earlier attempts.** A model built three prototypes, and none was kept.
 
 1. Each prepare and outcome marks the participants without writes, and `findPartialLocalCommits` ignores them.
 2. They also carry the highest `Response.LastChange` of the gateway's reads in those groups. A reader is ignored only if its copy is complete through that timestamp.
@@ -34,7 +36,7 @@ orders that the recovery kept. Each cell is one run, except for the last case of
   change (`inspectIndex`), whichever row that was in. The first commit that is judged dependent also takes all later ones with it. So it helps for
   a table that is not written during the lag, and otherwise only briefly. Range moves, direct commits, dependent attempts and restarts were not tested.
 
-**What a fix needs.** No fix is possible in the recovery alone. The reads of a commit are logged only in the group that was read, in the entries that its copy lacks.
+**What a fix of the rollback needed.** No fix is possible in the recovery alone. The reads of a commit are logged only in the group that was read, in the entries that its copy lacks.
 The surviving copies have no field that tells the first case of the table from a read of a lost write. A safe fix appears possible, with:
 
 - In the protocol, and in the log entry of every prepare with several participants: the readers, and a bound on the newest change that the commit read in them.
@@ -45,4 +47,4 @@ The surviving copies have no field that tells the first case of the table from a
 That changes the ordinary commit path, the log and the checkpoint, and needs a new protocol version, for which an upgrade stops all nodes.
 A mistake there would replace a loss that the plan prints by wrong rows that nothing reports. There was no time left to test such a change.
 
-**Test.** `test/knownissues/testdata/operator/rollback-for-lagging-read-participant.py`, an expected failure.
+**Test.** `TestS20LaggingStandbyLosesNoCommit`.

@@ -9,12 +9,11 @@ summed to 190 of 200. At most the second recovery counted the transaction, when 
 
 **Fix.** `countRemotePartialCommits` adds the commits that the copy of a participant in another lost region lacks, or of which it has no copy.
 
-**Still open.** The commit is kept in part. A rollback in the first recovery was built, for the case that no voter of the other region can return
+**Until `direct_commit` was removed,** the commit was kept in part. A rollback in the first recovery was built, for the case that no voter of the other region can return
 with the commit, and [was reverted](rollback-for-read-only-participant.md): no copy records which participants wrote, so it also discarded
 complete commits. And if the region with the lagging copy is recovered first, it serves again before the other could go back. A fix needs the
 writing participants in each prepare, which changes the log's format, and one recovery point for both regions, stored before either serves.
 
 **Cost.** A count above zero makes the region's secondary indexes wait for their repair; not measured.
 
-**Test.** `TestS20PlanCountsADirectCommitThatAnotherLostRegionLacks`. `test/knownissues/testdata/regions/two-lost-regions-split-direct-commits.py`,
-an expected failure, shows the split.
+**Test.** The tests left with the feature. `TestDirectCommitsOfRelease030AreResolved` requires that the setting is refused.

@@ -1,4 +1,4 @@
-# Open: A waiting direct commit keeps its locks after a recovery
+# A waiting direct commit keeps its locks after a recovery
 
 **Found by** a model testing the open leads of earlier testers.
 
@@ -7,6 +7,6 @@ and over 45 s in a run under load. With the default timeout the row is free by t
 
 **Cause.** Not traced. The calls of a commit [repeat for a fenced group](waiting-statement-misses-recovery.md) until the timeout, which would explain it.
 
-**Fix.** None yet.
+**Fix.** `direct_commit` was removed.
 
-**Test.** `test/knownissues/testdata/regions/waiting-commit-keeps-locks-after-recovery.py`, an expected failure.
+**Test.** `TestDirectCommitsOfRelease030AreResolved` requires that the setting is refused. `TestS20CommitThatWaitedOutAFenceFailsAndStoresNothing` covers a commit that waits during a recovery.
