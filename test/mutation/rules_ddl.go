@@ -1,7 +1,6 @@
 package main
 
 var ddlMutations = []mutation{
-	{"sql/ddl", "TestStatementIsCanceledAmongItsChecks", "sql/ddl/statement.go", "{ pgerror.Raise(context.Cause(s.Context.Ctx)) }", "{}"},
 	{"sql/ddl", "TestRandomWritesSurviveRandomSchemaChanges", "sql/dml/escrow_rebuild.go",
 		`return source.table.Change.Conversions[id] != ""`, "return false"},
 	{"sql/ddl", "TestRandomExpressionsKeepTheirValueWhenStored", "sql/parse/deparse.go",

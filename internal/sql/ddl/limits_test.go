@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -35,17 +36,32 @@ func TestManyChecksTakeLinearTime(t *testing.T) {
 	}
 }
 
-// The timeout expires while the block reserves an OID. Unless it stops among its checks, the last gives 42703.
+// The timeout expires while the block reserves an OID, just before the checks. The test counts the allocations of
+// the process from then on, so it is not parallel.
 func TestStatementIsCanceledAmongItsChecks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore()
 		connection := pgwiretest.Start(t, pgwiretest.Options{Engine: sql.Config{Store: store}}).Connect(t)
-		servertest.Execute(t, connection, "SET statement_timeout = '10ms'; BEGIN")
+		var before, after runtime.MemStats
 		store.BeforeCommit = func() error {
 			time.Sleep(time.Second)
+			runtime.ReadMemStats(&before)
 			return nil
 		}
-		_, err := connection.Exec(t.Context(), "CREATE TABLE t (n int"+strings.Repeat(", CHECK (n > 0)", 100)+", CHECK (absent > 0))")
+		createTable := func(timeout string) (allocationCount uint64, _ error) {
+			servertest.Execute(t, connection, "BEGIN; SET LOCAL statement_timeout = '"+timeout+"'")
+			_, err := connection.Exec(t.Context(), "CREATE TABLE t (n int"+strings.Repeat(", CHECK (n > 0)", 1000)+")")
+			runtime.ReadMemStats(&after)
+			servertest.Execute(t, connection, "ROLLBACK")
+			return after.Mallocs - before.Mallocs, err
+		}
+		fullCount, err := createTable("1h")
+		testutil.RequireNoError(t, err)
+		canceledCount, err := createTable("10ms")
 		testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
+		t.Logf("the statement made %d allocations, and %d when it was canceled", fullCount, canceledCount)
+		if canceledCount > fullCount/10 {
+			t.Error("expected at most a tenth")
+		}
 	})
 }
