@@ -27,11 +27,13 @@ type sequenceUse struct {
 	storable valueRange
 }
 
+func isShortInteger(t types.Type) bool { return t.Is(types.Int2) || t.Is(types.Int4) }
+
 // isNarrowType reports whether a column of type t may not hold wideSkipDistance. A string is often padded to a fixed
 // width by lpad, which truncates a longer number.
 func isNarrowType(t types.Type) bool {
 	precision, scale, hasPrecision := t.NumericPrecision()
-	return t.Is(types.Int2) || t.Is(types.Int4) || t.Category() == types.StringCategory || hasPrecision && precision-scale < wideSkipDigitCount
+	return isShortInteger(t) || t.Category() == types.StringCategory || hasPrecision && precision-scale < wideSkipDigitCount
 }
 
 var (
@@ -108,7 +110,8 @@ func listSkipRules(txn kv.Txn, catalog *schema.Catalog, isSelected func(*schema.
 	uses := map[schema.OID]*sequenceUse{}
 	addUse := func(sequence schema.OID, valueType types.Type, text string) {
 		if use := uses[sequence]; use != nil {
-			if use.isNarrow = use.isNarrow || isNarrowType(valueType); isRefined {
+			if use.isNarrow = use.isNarrow || isShortInteger(valueType); isRefined {
+				use.isNarrow = use.isNarrow || isNarrowType(valueType)
 				use.storable = use.storable.intersectRange(getStorableRange(valueType, text))
 			}
 		}
@@ -138,7 +141,9 @@ func listSkipRules(txn kv.Txn, catalog *schema.Catalog, isSelected func(*schema.
 		}
 	}
 	for domain := range catalog.ListDomains {
-		addDefault(domain.Default, domain.BaseType)
+		if isRefined {
+			addDefault(domain.Default, domain.BaseType)
+		}
 	}
 	for _, relation := range relations {
 		rules = append(rules, skipRule{relation, *uses[relation.OID]})
