@@ -32,7 +32,14 @@ func NewScans(spans []kvkey.Span, limit int) []kv.Scan {
 	return scans
 }
 
-// VisitPairs runs scans side by side to their ends and calls visit for each pair. It overwrites scans.
+// Deleted rows count towards the limit of a page until they have left storage. So the limit of a scan grows by pageGrowthFactor
+// after each empty page, up to maxGrownPageRows.
+const (
+	pageGrowthFactor = 8
+	maxGrownPageRows = 16384
+)
+
+// VisitPairs runs scans side by side to their ends and calls visit for each pair. It overwrites scans, and may raise their limits.
 func VisitPairs(
 	ctx context.Context, txn kv.Txn, scans []kv.Scan, options kv.ReadOptions, visit func(kv.Pair) error,
 ) error {
@@ -45,6 +52,9 @@ func VisitPairs(
 				if err := visit(pair); err != nil {
 					return err
 				}
+			}
+			if scan := &scans[i]; len(scan.Pairs) == 0 && scan.Limit < maxGrownPageRows {
+				scan.Limit = min(pageGrowthFactor*scan.Limit, maxGrownPageRows)
 			}
 		}
 		scans = slices.DeleteFunc(scans, func(scan kv.Scan) bool { return scan.Done })
