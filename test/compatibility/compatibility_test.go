@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
@@ -40,6 +41,7 @@ const backupName = "cluster.backup"
 var loggedChanges = []string{
 	"UPDATE stock SET available = available - 1 WHERE region = 'us-east' AND sku = 1",
 	"INSERT INTO notes VALUES ('logged'); DELETE FROM notes WHERE body = 'deleted'; UPDATE products SET price = 13.75",
+	loggedVersion6Changes,
 }
 
 var expectedTrueQueries = []string{
@@ -73,13 +75,13 @@ func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 		synctest.Test(t, writeFixture)
 	}
 	paths, _ := filepath.Glob("testdata/*.zip") // The pattern is valid.
-	if len(paths) == 0 {
-		t.Fatal("testdata has no fixture")
-	}
+	hasVersion := map[clusterversion.Version]bool{}
 	for _, path := range paths {
 		fixture, err := zip.OpenReader(path)
 		testutil.RequireNoError(t, err)
 		defer fixture.Close()
+		version := readFormatVersion(t, &fixture.Reader)
+		hasVersion[version] = true
 		loaders := map[string]func(*testing.T, *zip.Reader) *servertest.Cluster{"directories": openDirectories, "backup": restoreBackup}
 		queries := expectedTrueQueries
 		if hasLocations(&fixture.Reader) {
@@ -88,8 +90,19 @@ func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 		}
 		for name, load := range loaders {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { checkContents(t, load(t, &fixture.Reader), queries) })
+				synctest.Test(t, func(t *testing.T) {
+					cluster := load(t, &fixture.Reader)
+					checkContents(t, cluster, queries)
+					if version >= clusterversion.Version6 {
+						checkVersion6Contents(t, cluster)
+					}
+				})
 			})
+		}
+	}
+	for version := clusterversion.Version(1); version <= clusterversion.Supported.Oldest; version++ {
+		if !hasVersion[version] {
+			t.Errorf("testdata has no fixture of format version %d", version)
 		}
 	}
 	if t.Failed() {
@@ -128,6 +141,9 @@ func openDirectories(t *testing.T, fixture *zip.Reader) *servertest.Cluster {
 	if hasLocations(fixture) {
 		servertest.WaitUntilTrue(t, cluster.Connect(2), 0, expectedSlotQuery)
 	}
+	if readFormatVersion(t, fixture) >= clusterversion.Version6 {
+		checkVersion6Slots(t, cluster.Connect(2))
+	}
 	return cluster
 }
 
@@ -152,6 +168,7 @@ func writeFixture(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	servertest.Execute(t, connection, string(setup))
 	servertest.Execute(t, connection, "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')")
+	setUpVersion6State(t, cluster)
 	locationRoot := t.TempDir()
 	sendRequest(t, connection, &jobspb.BackupRequest{
 		Action: jobspb.BackupRequest_START_ARCHIVE, Location: newLocation(locationRoot, archiveDirectory),

@@ -34,3 +34,21 @@ INSERT INTO visits VALUES (3), (30);
 CREATE TABLE carts (id int PRIMARY KEY, updated_at timestamptz) WITH (ttl_column = 'updated_at', ttl = '30 days');
 INSERT INTO carts VALUES (1, now());
 CREATE PUBLICATION catalog FOR TABLE products;
+
+-- Fixtures have these objects from 0.5.0 on. version6_test.go adds what needs a transaction of its own.
+CREATE UNLOGGED TABLE sessions (id int PRIMARY KEY);
+INSERT INTO sessions VALUES (1);
+CREATE TYPE mood AS ENUM ('calm');
+CREATE VIEW mood_type AS SELECT 'mood'::regtype AS type;
+CREATE FUNCTION initcap(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE TABLE events (day date PRIMARY KEY) PARTITION BY RANGE (day) WITH (ttl_column = 'day', ttl = '200 years');
+CREATE TABLE inheriting_events PARTITION OF events FOR VALUES FROM ('1950-01-01') TO ('1960-01-01');
+CREATE TABLE overriding_events PARTITION OF events DEFAULT WITH (ttl_column = 'day', ttl = '100 years');
+ALTER TABLE events SET (ttl = '100 years');
+INSERT INTO events VALUES ('1955-01-01'), ('1965-01-01');
+CREATE TABLE receipts (day date) WITH (ttl_column = 'day', ttl = '1 day');
+CREATE TABLE tickets (id int PRIMARY KEY, state text);
+INSERT INTO tickets SELECT id, 'new' FROM generate_series(1, 20) id;
+CREATE TABLE orders (id int PRIMARY KEY, region text) WITH (locality = 'regional_by_row', region_column = 'region');
+CREATE TABLE order_lines (order_id int PRIMARY KEY REFERENCES orders, region text)
+    WITH (locality = 'regional_by_row', region_column = 'region', region_from = 'order_id');
