@@ -528,6 +528,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A subscription stored children in the wrong region](subscription-misplaces-children.md) | Children move to their parents before the commit |
 | [A client's parent did not move a subscription's orphans](client-parent-misses-orphans.md) | The foreign key's descriptor records that it may have orphans |
 | [Orphans from before an upgrade were never moved](orphans-before-finalize.md) | `finalize` and a restore search for them |
+| [An archive from before the upgrade lacked the pauses of row expiry](upgraded-archive-lacks-pauses.md) | It takes a base backup after `finalize` |
 | [The initial copy of a table with rows or a trigger was one transaction](initial-copy-is-one-transaction.md) | It stages the text, and loads that in parts |
 | [A resumed copy failed on a row that a trigger had changed](resumed-copy-conflicts-after-trigger.md) | Triggers change no row between its snapshots |
 | [A subscription took a round trip for each row of a table with a trigger](subscription-trigger-round-trips.md) | Consecutive changes share a statement and its locks |

@@ -15,6 +15,6 @@ An archive stores the rows of paused expiry jobs, and a deletion for each change
 
 **Rejected.** A flag in the descriptor would reach every backup by itself, but a pause would then wait for open schema changes, and abort the table's writers.
 
-**Cost.** Both wait for cluster version 6. At `finalize` each partition gets a new job. A pause from before the upgrade reaches an archive with its next base backup. A dump has no pauses.
+**Cost.** Both wait for cluster version 6. At `finalize` each partition gets a new job. A pause from before the upgrade reaches an archive with [the base backup that `finalize` starts](upgraded-archive-lacks-pauses.md). A dump has no pauses.
 
 **Tests.** `TestPauseCoversAnAttachedTableThatHasItsOwnJob`, `TestRestoreKeepsThePausesOfExpiry`.

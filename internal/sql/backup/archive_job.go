@@ -61,6 +61,8 @@ type archiver struct {
 	// chain is the last of index.
 	chain         *jobspb.Chain
 	baseStartedAt time.Time
+	// hasCurrentBase is set once the last base backup is known to be of cluster version 6.
+	hasCurrentBase bool
 }
 
 func (s *Service) runArchive(ctx context.Context, job *jobs.Execution) error {
@@ -269,10 +271,11 @@ func (a *archiver) endStream(ctx context.Context, stream *jobspb.ChangeStream) {
 func (a *archiver) maybeAdvanceBase(ctx context.Context) {
 	next := new(jobspb.Base)
 	if count := len(a.chain.Bases); count > 0 {
-		if a.chain.Through-a.chain.Bases[count-1].Snapshot < a.payload.Settings.BaseIntervalNanoseconds {
+		last := a.chain.Bases[count-1]
+		if a.chain.Through-last.Snapshot < a.payload.Settings.BaseIntervalNanoseconds && !a.isBaseOutdated(ctx, last) {
 			return
 		}
-		next.Number = a.chain.Bases[count-1].Number + 1
+		next.Number = last.Number + 1
 	}
 	if pgerror.Must(a.loadPayload(ctx, baseJobID, new(jobspb.Backup))) {
 		return
@@ -293,6 +296,21 @@ func (a *archiver) maybeAdvanceBase(ctx context.Context) {
 			}}, a.job.CheckLease(ctx, txn)
 		}))
 	}
+}
+
+// isBaseOutdated reports whether cluster version 6 has become active since base. Earlier nodes omit the pauses of row expiry from
+// the bases and the changes that they write.
+func (a *archiver) isBaseOutdated(ctx context.Context, base *jobspb.Base) bool {
+	if a.hasCurrentBase || !a.Feeds.Host.GetTopology().IsVersionActive(clusterversion.Version6) {
+		return false
+	}
+	manifest, err := a.enterDirectory(getBaseDirectory(a.chain.Start, base.Number)).readManifest(ctx, manifestName)
+	if err != nil { // The changes can be archived without it. The next round repeats the read.
+		a.Feeds.Logger.Warn("the last base backup of the archive is unreadable", "error", err)
+		return false
+	}
+	a.hasCurrentBase = manifest.RecordsOrphans // Exactly the backups of that version have it.
+	return !a.hasCurrentBase
 }
 
 // reportBaseFailure copies the error of the last base backup, whose record the next attempt hides, to that of the archive.

@@ -2,13 +2,18 @@ package backup_test
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/hlc"
 	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -50,5 +55,35 @@ func TestRestoreKeepsThePausesOfExpiry(t *testing.T) {
 			servertest.WaitUntilTrue(t, target, time.Minute, "SELECT NOT EXISTS (TABLE late)")
 			cluster.Kill(cluster.ListNodes()...)
 		}
+	})
+}
+
+// The files of release 0.4.0 have no pauses. test/upgrade restores such an archive.
+func TestArchiveTakesOneBaseBackupAfterFinalization(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		versions, options := clusterversion.Range{Oldest: clusterversion.First, Latest: clusterversion.First}, singleNode
+		options.Configure = func(_ clusterid.NodeID, config *server.Config) { config.ClusterVersions = versions }
+		cluster, archive := servertest.Start(t, options), newLocation(t)
+		expectBaseCount := func(expected int) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			isOtherFile := func(path string) bool { return filepath.Base(path) != "manifest" }
+			if count := len(slices.DeleteFunc(listFiles(t, archive.Url), isOtherFile)); count != expected {
+				t.Fatalf("the archive has %d base backups, expected %d", count, expected)
+			}
+		}
+		restartNode := func() {
+			cluster.Restart(1)
+			cluster.WaitUntilReady(1)
+		}
+		startArchive(t, cluster.Connect(1), archive, time.Hour, time.Hour)
+		expectBaseCount(1)
+		versions = clusterversion.Supported
+		restartNode()
+		expectBaseCount(1)
+		servertest.Execute(t, cluster.Connect(1), "SELECT regionsql.finalize_upgrade()")
+		expectBaseCount(2)
+		restartNode()
+		expectBaseCount(2)
 	})
 }
