@@ -2,9 +2,9 @@ package upgrade
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,14 +64,49 @@ func writeNextOverlay(t *testing.T) string {
 
 func TestNextReleaseOverlayApplies(t *testing.T) { writeNextOverlay(t) }
 
-func buildBinary(t *testing.T, buildFlags ...string) string {
-	testutil.SkipIfShort(t, "the test builds the server")
-	path := filepath.Join(t.TempDir(), "regionsql")
-	arguments := append(append([]string{"build", "-buildvcs=false", "-o", path}, buildFlags...), "regionsql/cmd/regionsql")
-	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
+func TestRollingUpgrade(t *testing.T) {
+	skipWithoutRegions(t)
+	t.Parallel()
+	u := startUpgrade(t, buildBinary(t), buildBinary(t, "-overlay", writeNextOverlay(t)), 100)
+	nodeCount := len(u.target.Nodes)
+	u.runUnderLoad(t, []upgradeStep{
+		{"upgrade", func() error { return u.installBinary(u.newer, 1, nodeCount) }},
+		{"use a new descriptor field", func() error { return expectError(u.createNextTable(), "needs cluster version 100") }},
+		{"go back during a schema change", func() error {
+			return u.runDuringSchemaChange("before", func() error { return u.installBinary(u.older, 1, nodeCount) })
+		}},
+		{"upgrade all but one node", func() error { return u.installBinary(u.newer, 1, nodeCount-1) }},
+		{"finalize beside an older node", func() error { return u.expectRefusedFinalization(nodeCount, "run an older release") }},
+		{"kill that node", func() error { return u.cluster.Kill(nodeCount) }},
+		{"finalize without it", func() error { return u.expectRefusedFinalization(nodeCount, "are unreachable") }},
+		{"upgrade it", func() error { return u.installBinary(u.newer, nodeCount, nodeCount) }},
+		{"expect no new format", func() error { return u.checkNextFormats(false) }},
+		{"finalize during a schema change", func() error { return u.runDuringSchemaChange("during", u.finalizeUpgrade) }},
+		{"use the new descriptor field", func() error { return u.waitUntil(u.createNextTable) }},
+		{"expect all new formats", func() error { return u.waitUntil(func() error { return u.checkNextFormats(true) }) }},
+		{"try to go back", func() error { return u.expectRefusedDowngrade(2) }},
+		{"restart from the new formats", func() error { return u.installBinary(u.newer, 2, 2) }},
+	})
+}
+
+func (u *rollingUpgrade) createNextTable() error {
+	return u.target.ExecuteAll(u.ctx, "CREATE TABLE IF NOT EXISTS next_table (id int PRIMARY KEY)")
+}
+
+// checkNextFormats returns an error unless every node has received each of nextFormats, or none has received any.
+func (u *rollingUpgrade) checkNextFormats(areExpected bool) error {
+	for id := 1; id <= len(u.target.Nodes); id++ {
+		log, err := os.ReadFile(u.cluster.GetLogPath(id))
+		if err != nil {
+			return err
+		}
+		for _, format := range nextFormats {
+			if isReceived := strings.Contains(string(log), "received the next release's "+format); isReceived != areExpected {
+				return fmt.Errorf("node %d has received the new %s: %t, expected %t", id, format, isReceived, areExpected)
+			}
+		}
 	}
-	return path
+	return nil
 }
 
 func readFile(t *testing.T, path string) string {

@@ -1,5 +1,7 @@
-// Package upgrade tests a rolling upgrade between two real binaries: this release, and a next one that a build overlay
-// derives from it.
+// Package upgrade tests rolling upgrades between real binaries: from the previous release to this one, and from this one to a
+// next one that a build overlay derives from it. Those tests need the machine's cores, so they run only with -regions:
+//
+//	go test ./test/upgrade -regions 2 -v
 package upgrade
 
 import (
@@ -9,8 +11,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +21,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/testutil"
 	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/tools/workload/client"
@@ -27,7 +31,8 @@ import (
 )
 
 var (
-	isFullScale  = flag.Bool("full", false, "use five regions, and require that no checkout fails and that the latency objective is met")
+	regionCount  = flag.Int("regions", 0, "number of regions with three nodes each, from 1 to 5; 0 skips the tests that start a cluster")
+	isFullScale  = flag.Bool("full", false, "require that no checkout fails and that the latency objective is met")
 	checkoutRate = flag.Float64("checkout-rate", 10, "checkouts per second")
 	restartPause = flag.Duration("restart-pause", 0, "time between a node's readiness and the next restart")
 )
@@ -38,37 +43,73 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// maxLoadDuration only bounds the workloads, which end with the last step.
 	maxLoadDuration = 30 * time.Minute
+	// maxFailedPercent bounds the failed checkouts without -full. It allows for the timeouts of a busy machine.
+	maxFailedPercent = 2
 )
 
 // rollingUpgrade operates a cluster through the commands of its binaries.
 type rollingUpgrade struct {
-	ctx           context.Context
-	cluster       *localcluster.Cluster
-	directory     string
-	target        *client.Target
-	current, next string
-	recordEvent   func(description string)
+	ctx       context.Context
+	cluster   *localcluster.Cluster
+	directory string
+	target    *client.Target
+	history   *history.Workload
+	// older and newer are the paths of the binaries. Finalization activates newerVersion.
+	older, newer string
+	newerVersion clusterversion.Version
 }
 
-func TestRollingUpgrade(t *testing.T) {
-	u := startCluster(t)
+type upgradeStep struct {
+	description string
+	run         func() error
+}
+
+func skipWithoutRegions(t *testing.T) {
+	if *regionCount == 0 {
+		t.Skip("skipped without -regions: the test builds two binaries and runs a cluster under load")
+	}
+}
+
+func buildBinary(t *testing.T, buildFlags ...string) string {
+	path := filepath.Join(t.TempDir(), "regionsql")
+	arguments := slices.Concat([]string{"build"}, buildFlags, []string{"-buildvcs=false", "-o", path, "regionsql/cmd/regionsql"})
+	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return path
+}
+
+// startUpgrade starts a cluster of the older binary, and loads the data of the workloads.
+func startUpgrade(t *testing.T, older, newer string, newerVersion clusterversion.Version) *rollingUpgrade {
+	u := &rollingUpgrade{ctx: t.Context(), directory: t.TempDir(), older: older, newer: newer, newerVersion: newerVersion}
+	u.cluster, u.target = startCluster(t, older, localcluster.NewDefaultOptions(u.directory))
 	testutil.RequireNoError(t, history.Init(u.ctx, u.target))
-	workload, err := history.Prepare(u.ctx, u.target, history.Config{Seed: 1, ClientsPerRegion: 2, Duration: maxLoadDuration})
+	var err error
+	u.history, err = history.Prepare(u.ctx, u.target, history.Config{Seed: 1, ClientsPerRegion: 2, Duration: maxLoadDuration})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, shop.Init(u.ctx, u.target, shop.NewDataset(productCount), io.Discard))
 	time.Sleep(history.MaxStaleness) // Any sooner, a bounded-stale query might rightly find no rows.
+	return u
+}
 
+// runUnderLoad runs steps beside the shop and the history workload, and then checks both.
+func (u *rollingUpgrade) runUnderLoad(t *testing.T, steps []upgradeStep) {
 	var clients sync.WaitGroup
 	clientContext, stopClients := context.WithCancel(u.ctx)
-	clients.Go(func() { workload.Run(clientContext) })
+	clients.Go(func() { u.history.Run(clientContext) })
 	var isFinished atomic.Bool
 	mix, err := shop.Run(u.ctx, u.target, shop.Config{
 		Rate: *checkoutRate, Duration: 4 * time.Second, MaxExtension: maxLoadDuration, IsFinished: isFinished.Load,
 		Seed: 1, LogDirectory: u.directory, Progress: io.Discard,
 		InjectFaults: func(recordEvent func(string)) error {
 			defer isFinished.Store(true)
-			u.recordEvent = recordEvent
-			return u.runSteps()
+			for _, step := range steps {
+				recordEvent(step.description)
+				if err := step.run(); err != nil {
+					return fmt.Errorf("%s: %w", step.description, err)
+				}
+			}
+			return nil
 		},
 	})
 	stopClients()
@@ -78,31 +119,47 @@ func TestRollingUpgrade(t *testing.T) {
 
 	state, err := shop.Check(u.ctx, u.target, u.directory, io.Discard)
 	testutil.RequireNoError(t, err)
+	state.WriteText(t.Output())
 	if len(state.Violations) > 0 || state.AcknowledgedCount == 0 {
 		t.Errorf("the shop has %d acknowledged orders and the violations %+v", state.AcknowledgedCount, state.Violations)
 	}
-	recorded, err := workload.Finish(u.ctx)
+	recorded, err := u.history.Finish(u.ctx)
 	testutil.RequireNoError(t, err)
 	result := history.Check(recorded)
 	result.WriteText(t.Output())
 	testutil.RequireNoError(t, result.Err())
 }
 
-func startCluster(t *testing.T) *rollingUpgrade {
-	u := &rollingUpgrade{ctx: t.Context(), directory: t.TempDir()}
-	u.current, u.next = buildBinary(t), buildBinary(t, "-overlay", writeNextOverlay(t))
-	options := localcluster.NewDefaultOptions(u.directory)
-	options.Binary, options.TieToParent = u.current, true
-	if !*isFullScale {
-		options.Topology = localcluster.Topology{Regions: []string{"us-east"}}
+// startMutex keeps a cluster from choosing the ports that another has chosen but not yet bound.
+var startMutex sync.Mutex
+
+// startCluster starts the first regionCount regions of options. The test fails if a node logs a panic.
+func startCluster(t *testing.T, binary string, options localcluster.Options) (*localcluster.Cluster, *client.Target) {
+	options.Binary, options.TieToParent = binary, true
+	topology := &options.Topology
+	if *regionCount < 1 || *regionCount > len(topology.Regions) {
+		t.Fatalf("-regions is %d, expected 1 to %d", *regionCount, len(topology.Regions))
 	}
-	var err error
-	u.cluster, err = localcluster.Start(u.ctx, options)
+	for _, omitted := range topology.Regions[*regionCount:] {
+		delete(topology.RoundTripsMS, omitted)
+		for _, roundTrips := range topology.RoundTripsMS {
+			delete(roundTrips, omitted)
+		}
+	}
+	topology.Regions = topology.Regions[:*regionCount]
+	startMutex.Lock()
+	cluster, err := localcluster.Start(t.Context(), options)
+	startMutex.Unlock()
 	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { testutil.RequireNoError(t, u.cluster.KillAll()) })
-	u.target, err = client.LoadTarget(u.cluster.GetDescriptionPath())
+	t.Cleanup(func() {
+		testutil.RequireNoError(t, cluster.KillAll())
+		for id := 1; id <= *regionCount*options.NodesPerRegion; id++ {
+			testutil.RequireNoError(t, cluster.CheckNoPanic(id))
+		}
+	})
+	target, err := client.LoadTarget(cluster.GetDescriptionPath())
 	testutil.RequireNoError(t, err)
-	return u
+	return cluster, target
 }
 
 func checkMix(t *testing.T, mix *report.Report) {
@@ -110,55 +167,27 @@ func checkMix(t *testing.T, mix *report.Report) {
 	if len(mix.Violations) > 0 {
 		t.Errorf("the mix has the violations %+v", mix.Violations)
 	}
-	if !*isFullScale {
-		return // On a busy machine, timeouts and latencies say nothing about the upgrade.
-	}
+	var checkoutCount, failureCount int
 	for _, row := range mix.Rows {
-		if strings.Contains(row.Operation, "checkout") && row.FailureCount > 0 {
-			t.Errorf("%d operations %q failed in %s", row.FailureCount, row.Operation, row.Region)
+		if strings.Contains(row.Operation, "checkout") {
+			checkoutCount, failureCount = checkoutCount+row.Count, failureCount+row.FailureCount
 		}
 	}
-	if !mix.IsObjectiveMet {
+	maxFailureCount := checkoutCount * maxFailedPercent / 100
+	if *isFullScale {
+		maxFailureCount = 0
+	}
+	if checkoutCount == 0 || failureCount > maxFailureCount {
+		t.Errorf("%d of %d checkouts failed, expected at most %d", failureCount, checkoutCount, maxFailureCount)
+	}
+	if *isFullScale && !mix.IsObjectiveMet {
 		t.Error("the mix missed its latency objective")
 	}
 }
 
-func (u *rollingUpgrade) runSteps() error {
-	nodeCount := len(u.target.Nodes)
-	for _, step := range []struct {
-		description string
-		run         func() error
-	}{
-		{"upgrade", func() error { return u.installBinary(u.next, 1, nodeCount) }},
-		{"use a new descriptor field", func() error { return expectError(u.createNextTable(), "needs cluster version 100") }},
-		{"go back during a schema change", func() error {
-			return u.runDuringSchemaChange("before", func() error { return u.installBinary(u.current, 1, nodeCount) })
-		}},
-		{"upgrade all but one node", func() error { return u.installBinary(u.next, 1, nodeCount-1) }},
-		{"finalize beside an older node", func() error { return u.expectRefusedFinalization(nodeCount, "run an older release") }},
-		{"kill that node", func() error { return u.cluster.Kill(nodeCount) }},
-		{"finalize without it", func() error { return u.expectRefusedFinalization(nodeCount, "are unreachable") }},
-		{"upgrade it", func() error { return u.installBinary(u.next, nodeCount, nodeCount) }},
-		{"expect no new format", func() error { return u.checkNextFormats(false) }},
-		{"finalize during a schema change", func() error { return u.runDuringSchemaChange("during", u.finalizeUpgrade) }},
-		{"use the new descriptor field", func() error { return u.waitUntil(u.createNextTable) }},
-		{"expect all new formats", func() error { return u.waitUntil(func() error { return u.checkNextFormats(true) }) }},
-		{"try to go back", func() error {
-			return expectError(u.installBinary(u.current, 2, 2), "has cluster version 100, but the node's binary supports only")
-		}},
-		{"restart from the new formats", func() error { return u.installBinary(u.next, 2, 2) }},
-	} {
-		u.recordEvent(step.description)
-		if err := step.run(); err != nil {
-			return fmt.Errorf("%s: %w", step.description, err)
-		}
-	}
-	return nil
-}
-
 // runCommand returns an error with the command's output if it fails.
-func (u *rollingUpgrade) runCommand(arguments ...string) (output string, err error) {
-	text, err := exec.CommandContext(u.ctx, u.next, arguments...).CombinedOutput()
+func (u *rollingUpgrade) runCommand(binary string, arguments ...string) (output string, err error) {
+	text, err := exec.CommandContext(u.ctx, binary, arguments...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("regionsql %s: %w: %s", arguments[:2], err, text)
 	}
@@ -166,16 +195,12 @@ func (u *rollingUpgrade) runCommand(arguments ...string) (output string, err err
 }
 
 func (u *rollingUpgrade) runUpgradeCommand(name string) (output string, err error) {
-	description, err := u.cluster.Describe()
-	if err != nil {
-		return "", err
-	}
-	return u.runCommand("upgrade", name, "--url", description.Nodes[0].SQLURL)
+	return u.runCommand(u.newer, "upgrade", name, "--url", u.target.Nodes[0].SQLURL)
 }
 
 func (u *rollingUpgrade) installBinary(binary string, firstNode, lastNode int) error {
 	for id := firstNode; id <= lastNode; id++ {
-		if _, err := u.runCommand("sim", "fault", "--dir", u.directory, "upgrade", fmt.Sprint(id), binary); err != nil {
+		if _, err := u.runCommand(u.newer, "sim", "fault", "--dir", u.directory, "upgrade", fmt.Sprint(id), binary); err != nil {
 			return err
 		}
 		if err := u.waitUntil(func() error { return u.checkNodeReady(id) }); err != nil {
@@ -206,7 +231,7 @@ func (u *rollingUpgrade) checkNodeReady(id int) error {
 func (u *rollingUpgrade) expectRefusedFinalization(id int, reason string) error {
 	return u.waitUntil(func() error {
 		_, err := u.runUpgradeCommand("finalize")
-		return expectError(err, fmt.Sprintf("cannot activate cluster version 100: nodes [%d] %s", id, reason))
+		return expectError(err, fmt.Sprintf("cannot activate cluster version %d: nodes [%d] %s", u.newerVersion, id, reason))
 	})
 }
 
@@ -214,15 +239,17 @@ func (u *rollingUpgrade) finalizeUpgrade() error {
 	return u.waitUntil(func() error {
 		_, finalizeErr := u.runUpgradeCommand("finalize")
 		status, err := u.runUpgradeCommand("status")
-		if err == nil && !strings.Contains(status, "Cluster version 100 is active. No upgrade is pending.") {
+		if err == nil && !strings.Contains(status, fmt.Sprintf("Cluster version %d is active. No upgrade is pending.", u.newerVersion)) {
 			err = fmt.Errorf("unexpected status:\n%s", status)
 		}
 		return errors.Join(finalizeErr, err)
 	})
 }
 
-func (u *rollingUpgrade) createNextTable() error {
-	return u.target.ExecuteAll(u.ctx, "CREATE TABLE IF NOT EXISTS next_table (id int PRIMARY KEY)")
+// expectRefusedDowngrade follows the finalization. It leaves node id stopped.
+func (u *rollingUpgrade) expectRefusedDowngrade(id int) error {
+	expected := fmt.Sprintf("has cluster version %d, but the node's binary supports only", u.newerVersion)
+	return expectError(u.installBinary(u.older, id, id), expected)
 }
 
 // runDuringSchemaChange builds and drops an index of a table of the history workload for as long as step runs.
@@ -238,22 +265,6 @@ func (u *rollingUpgrade) runDuringSchemaChange(indexName string, step func() err
 			return errors.Join(changeErr, <-result)
 		}
 	}
-}
-
-// checkNextFormats returns an error unless every node has received each of nextFormats, or none has received any.
-func (u *rollingUpgrade) checkNextFormats(areExpected bool) error {
-	for id := 1; id <= len(u.target.Nodes); id++ {
-		log, err := os.ReadFile(u.cluster.GetLogPath(id))
-		if err != nil {
-			return err
-		}
-		for _, format := range nextFormats {
-			if isReceived := strings.Contains(string(log), "received the next release's "+format); isReceived != areExpected {
-				return fmt.Errorf("node %d has received the new %s: %t, expected %t", id, format, isReceived, areExpected)
-			}
-		}
-	}
-	return nil
 }
 
 func (u *rollingUpgrade) waitUntil(check func() error) error {
