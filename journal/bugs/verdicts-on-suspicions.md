@@ -93,7 +93,7 @@ unless a row says otherwise. Comparisons with PostgreSQL 15 used one real node. 
 | A prepared statement keeps its date and time literals after a schema change | Confirmed, and no bug: the literal keeps the value that it had at `PREPARE` | PostgreSQL reads it again at any replanning: after an `ANALYZE`, its `'now'` had changed |
 | `COPY FROM` drops or stores a byte order mark, and `NULL ''` merges NULL with the empty string | Confirmed only for the mark in CSV, which gives a notice and has an option | The text format, `NULL ''`, and three round trips of a value that starts with U+FEFF agreed with PostgreSQL |
 | After a widening, a check accepts values that PostgreSQL's retained cast refuses; an enum's array type changes its name | Confirmed. Neither gives a wrong row: the accepted value satisfies the check, and the old name gets `42704` | `CHECK (a % 100000 >= 0)` accepted 5e9, where PostgreSQL has `22003`. Three other checks and an index agreed |
-| A foreign key's action on a partitioned table fires each partition's statement triggers, or gets `23514` | Confirmed, documented and open. The move is a false error, and stores nothing | A cascaded move got `23514`. A cascaded deletion fired the statement trigger of a partition besides that of the parent |
+| A foreign key's action on a partitioned table fires each partition's statement triggers, or gets `23514` | Confirmed. [The move is fixed](cascade-cannot-move-child.md); the triggers are documented | A cascaded move got `23514`. A cascaded deletion fired the statement trigger of a partition besides that of the parent |
 | Inferred parameters and polymorphic results report a domain's base type | Confirmed. [Fixed for routines](polymorphic-result-skips-domain.md); documented for parameters. No excluded value is stored | A polymorphic function returned -1 for a positive domain, where PostgreSQL has `23514`. Inserting that result or such a parameter got `23514` |
 | Values that earlier releases computed wrongly stay wrong after an upgrade | Confirmed, and has no fix: nothing records the release that wrote a row. [The guide has the repairs](../../docs/upgrading.md) | 0.4.0 stored 1.239 in a domain over `numeric(5,2)`. After the upgrade it remained, and a new row got 1.24 |
 | Expressions from 0.1.0 with a date literal follow the reader's `DateStyle`, and dumps print old index texts | [Fixed](old-index-predicate-follows-datestyle.md) for `date` and `timestamp`. A `timestamptz` has no fix, since its zone was not stored. A dump keeps the old text | `TestOldLiteralsOfViewsChecksAndDefaultsIgnoreDateStyle` |

@@ -39,6 +39,11 @@ type reference struct {
 	kind         eventKind
 	// triggers are those of the children that the action changes, or nil.
 	triggers *triggerSet
+	// declaringTable and declaredOID differ from the child and the OID of the foreign key if a partition has inherited that.
+	declaringTable *schema.Table
+	declaredOID    schema.OID
+	// router, unless nil, moves the children that the action takes out of their partition.
+	router *router
 	// dependsOnScanOrder is set for a check that the action of another deleted row of the same table can satisfy.
 	dependsOnScanOrder bool
 }
@@ -123,14 +128,19 @@ func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, even
 	}
 	w.group.addEventKind(&r.kind, r.foreignKey, r)
 	w.references = append(w.references, r)
-	slices.SortStableFunc(w.references, func(a, b *reference) int { return cmp.Compare(a.OID, b.OID) })
+	// One key acts on all partitions before the next, which would else miss a child that has moved to an earlier partition.
+	slices.SortStableFunc(w.references, func(a, b *reference) int {
+		return cmp.Or(cmp.Compare(a.declaredOID, b.declaredOID), cmp.Compare(a.OID, b.OID))
+	})
 	if !r.changesChildren() {
 		return nil
 	}
 	if r.deletesChildren() {
 		r.triggers, err = r.child.compileTriggers(scope, schema.Delete, nil)
 	} else if event != parentMoved {
-		r.triggers, err = r.child.compileTriggers(scope, schema.Update, r.listDeclaredOrdinals())
+		if r.triggers, err = r.child.compileTriggers(scope, schema.Update, r.listDeclaredOrdinals()); err == nil {
+			err = r.compileMoves(scope)
+		}
 	}
 	if err != nil {
 		return err
@@ -148,6 +158,7 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	})
 	r := &reference{childSearch: newChildSearch(child.foreignKeys[index]),
 		event: event, action: incoming.ForeignKey.OnUpdate, rowDecoder: child.layout.Primary().NewFullDecoder()}
+	r.declaringTable, r.declaredOID = findDeclaredKey(scope.Environment.Catalog, incoming.Child, &incoming.ForeignKey)
 	switch event {
 	case parentDeleted:
 		r.action = r.OnDelete

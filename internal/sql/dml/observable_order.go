@@ -26,6 +26,11 @@ func (g *writerGroup) markObservableOrders(scope *plan.Scope) {
 				slices.ContainsFunc(parent.references, func(other *reference) bool { return other.canRemoveReference(r) })
 		}
 	}
+	for _, r := range g.actionRouters {
+		for _, l := range r.leaves {
+			l.isActionTarget, isChanged[l.table.OID] = true, true
+		}
+	}
 	for _, child := range g.writers {
 		for _, key := range child.foreignKeys {
 			key.hasOrderedChecks = g.runsStatements || isChanged[child.table.OID] || isChanged[key.Parent]

@@ -412,7 +412,7 @@ func (m routedModification) updateRow(w *rowWriter, l *leaf, emit func() error) 
 		if err := w.write(rowChange{oldRow: w.oldRow, triggers: l.deleteTriggers}); err != nil || w.isRowSkipped {
 			return err
 		}
-		return m.insertMovedRow(s, emit)
+		return m.router.insertMovedRow(s, m.getSlots(s, m.firstSlot), emit)
 	}
 	if err := w.completeRow(&change); err != nil {
 		return err
@@ -423,19 +423,19 @@ func (m routedModification) updateRow(w *rowWriter, l *leaf, emit func() error) 
 	return emit()
 }
 
-// insertMovedRow inserts the row at rowSlot, whose old version is at firstSlot. Unless the update has changed its region,
+// insertMovedRow inserts the row at rowSlot, whose old version is oldRow. Unless the update has changed its region,
 // a partition with region_from derives that as for an INSERT that omits it.
-func (m routedModification) insertMovedRow(s *exec.State, emit func() error) error {
-	l, err := m.router.findLeaf(s)
+func (r *router) insertMovedRow(s *exec.State, oldRow []types.Value, emit func() error) error {
+	l, err := r.findLeaf(s)
 	if err != nil {
 		return err
 	}
-	if p, newRow := l.parentRegion, m.getSlots(s, m.router.rowSlot); p != nil {
+	if p, newRow := l.parentRegion, r.parent.getSlots(s, r.rowSlot); p != nil {
 		region := slices.Index(l.ordinals, p.getRegionOrdinal())
 		isNull := func(ordinal int) bool { return newRow[slices.Index(l.ordinals, ordinal)].IsNull() }
-		if region >= 0 && newRow[region].Text() == s.Slots[m.firstSlot+region].Text() && !slices.ContainsFunc(p.listDeclaredOrdinals(), isNull) {
+		if region >= 0 && newRow[region].Text() == oldRow[region].Text() && !slices.ContainsFunc(p.listDeclaredOrdinals(), isNull) {
 			newRow[region] = types.Null
 		}
 	}
-	return m.router.insertRow(s, func(types.Value) error { return emit() })
+	return r.insertRow(s, func(types.Value) error { return emit() })
 }

@@ -192,10 +192,19 @@ func (w *window) changeChild(e *event, child *childRow, writer *rowWriter) error
 		}
 	}
 	w.parents.hasChangedChildren = true
-	if err := writer.write(change); err != nil || writer.isRowSkipped {
+	if r.router != nil {
+		return w.updateOrMoveChild(r.router, child, writer, change)
+	} else if err := writer.write(change); err != nil {
 		return err
 	}
-	if err := w.recordChange(child, &change); err != nil {
+	return w.finishChange(child, writer, &change)
+}
+
+// finishChange follows the write of change to child.
+func (w *window) finishChange(child *childRow, writer *rowWriter, change *rowChange) error {
+	if writer.isRowSkipped {
+		return nil
+	} else if err := w.recordChange(child, change); err != nil {
 		return err
 	}
 	return writer.flushIfFull()

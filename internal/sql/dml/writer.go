@@ -48,6 +48,8 @@ type writer struct {
 type writerGroup struct {
 	writers    []*writer
 	insertions []*insertion
+	// actionRouters are shared by the referential actions on the partitions of one table.
+	actionRouters []*router
 	// local holds the eventQueue.
 	local           int
 	eventKinds      []*eventKind
