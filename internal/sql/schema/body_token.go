@@ -61,12 +61,37 @@ func (l tokenList) countArguments(start int) (count int) {
 	return count
 }
 
-// tableKeywords precede a relation whose rows a statement reads or writes.
-var tableKeywords = strings.Fields("from into join only update")
+// isInDeclarations reports whether the token at index is in a DECLARE section.
+func (l tokenList) isInDeclarations(index int) bool {
+	for index >= 0 && !l[index].Is("declare") && !l[index].Is("begin") {
+		index--
+	}
+	return l.get(index).Is("declare")
+}
 
-// followsTableKeyword reports whether one of tableKeywords precedes the qualified name that ends at index.
-func (l tokenList) followsTableKeyword(index int) bool {
-	return slices.ContainsFunc(tableKeywords, l.get(l.findNameStart(index)-1).Is)
+// findDeclaredVariable returns the index of the variable whose type starts at index, or -1.
+func (l tokenList) findDeclaredVariable(index int) int {
+	if index--; l.get(index).Is("constant") {
+		index--
+	}
+	if previous := l.get(index - 1); (previous.Is("declare") || previous.Is(";")) && l.isInDeclarations(index) {
+		return index
+	}
+	return -1
+}
+
+// isInCast reports whether the innermost parentheses around the token at index are those of CAST.
+func (l tokenList) isInCast(index int) bool {
+	for depth := 0; index >= 0; index-- {
+		if l[index].Is(")") {
+			depth++
+		} else if l[index].Is("(") {
+			if depth--; depth < 0 {
+				break
+			}
+		}
+	}
+	return l.get(index - 1).Is("cast")
 }
 
 // typeName is the name of a type, name%ROWTYPE or name.column%TYPE.
@@ -89,9 +114,8 @@ func (l tokenList) parseTypeName(index int, caller *Routine) (name typeName, may
 	case l.get(index+1).Is(".") && l.get(index+3).Is("%") && l.get(index+4).Is("type"):
 		name.column, name.end = l[index+2].Name, name.end+4
 	default:
-		isTypePosition := l.isTypePosition(name, caller)
-		name.mayBeRelation = isTypePosition && !l.followsTableKeyword(index) && !l.get(name.end).Is("(") && !l.get(name.end).Is(".")
-		return name, isTypePosition || name.qualifier != ""
+		name.mayBeRelation = l.isRowTypePosition(name)
+		return name, name.mayBeRelation || name.qualifier != "" || l.isTypePosition(name, caller)
 	}
 	return name, true
 }
@@ -109,8 +133,25 @@ func (l tokenList) isTypePosition(name typeName, caller *Routine) bool {
 	case previous.Is("as"):
 		return next.Is(")") || next.Is("[") || next.Is("array")
 	}
-	isParameter := name.qualifier == "" && slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == name.name })
-	isDeclaration := slices.ContainsFunc([]string{"declare", ";", "constant"}, l.get(name.start-2).Is) || previous.Is("constant")
+	isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == name.name })
 	followsKeyword := previous.Is(previous.Name) && (types.Keywords[previous.Name] == 'R' || slices.Contains(expressionKeywords, previous.Name))
-	return previous.Name != "" && !followsKeyword && (!isParameter || isDeclaration)
+	return previous.Name != "" && !followsKeyword && !isParameter
+}
+
+// isRowTypePosition is a stricter isTypePosition, because a body often has the name of a table as an alias, or to read its rows.
+func (l tokenList) isRowTypePosition(name typeName) bool {
+	earlier, previous, next := l.get(name.start-2), l.get(name.start-1), l.get(name.end)
+	switch {
+	case next.Is("."):
+		return false
+	case previous.Is(":"):
+		return earlier.Is(":")
+	case previous.Is("as"):
+		return l.isInCast(name.start)
+	case next.IsString:
+		return strings.IndexAny(strings.TrimLeft(unquoteLiteral(next.Text), "Ee \t\n"), "({") == 0
+	}
+	isColumnDefinition := (earlier.Is("(") || earlier.Is(",")) && previous.Name != "" && !previous.Is("select") &&
+		slices.ContainsFunc([]string{",", ")", "[", "array"}, next.Is)
+	return isColumnDefinition || l.findDeclaredVariable(name.start) >= 0
 }

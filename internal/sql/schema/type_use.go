@@ -55,7 +55,7 @@ type typeUseScanner struct {
 	tokens   tokenList
 	// variables has the parameters and variables of relevant types.
 	variables map[string]types.Type
-	// isRecognized has the index of the first token of each declared name, and of each value that is only copied.
+	// isRecognized has the indexes of the declared names and their types, and that of each value that is only copied.
 	isRecognized map[int]bool
 }
 
@@ -129,14 +129,16 @@ func (s *typeUseScanner) scanStatementLiteral(literal parse.Token) {
 	tokens := tokenList(parse.ListTokens(unquoteLiteral(literal.Text)))
 	for i, token := range tokens {
 		isRelevant := func(t types.Type) bool { return t.DependsOn(s.oid) }
-		name := typeName{qualifier: tokens.getQualifier(i), name: token.Name, mayBeRelation: true}
+		name, mayBeType := tokens.parseTypeName(i, s.routine)
+		// What precedes or follows the literal is unknown.
+		name.mayBeRelation = name.mayBeRelation || name.start == 0 && !tokens.get(i+1).Is(".")
 		isCall := slices.ContainsFunc(s.routines, func(r *Routine) bool {
 			return r.Name == token.Name && (s.hasRelevantResult(r) || slices.ContainsFunc(r.Parameters, func(p RoutineParameter) bool {
 				t, _ := s.search.GetType(p.Type)
 				return isRelevant(t)
 			}))
 		})
-		if isCall || token.Name != "" && !tokens.followsTableKeyword(i) && slices.ContainsFunc(s.listTypes(name), isRelevant) {
+		if isCall || (mayBeType || name.mayBeRelation) && slices.ContainsFunc(s.listTypes(name), isRelevant) {
 			s.UsesWholeValue, s.IsNamed = true, true
 		}
 	}
@@ -152,18 +154,16 @@ func (s *typeUseScanner) scanTypeName(name typeName) {
 			continue
 		}
 		s.IsNamed = true
-		variable, next := name.start-1, s.tokens.get(name.end)
-		if s.tokens.get(variable).Is("constant") {
-			variable--
-		}
-		previous := s.tokens.get(variable - 1)
-		if s.routine.Language == SQLLanguage || !previous.Is("declare") && !previous.Is(";") || !next.Is(";") && !next.Is(":=") ||
-			strings.HasPrefix(name.name, "_") {
+		variable, next := s.tokens.findDeclaredVariable(name.start), s.tokens.get(name.end)
+		if variable < 0 || !next.Is(";") && !next.Is(":=") || strings.HasPrefix(name.name, "_") {
 			s.UsesWholeValue = true
 			continue
 		}
 		s.declareVariable(s.tokens[variable].Name, t)
-		if s.isRecognized[variable] = true; next.Is(":=") {
+		for index := variable; index < name.end; index++ {
+			s.isRecognized[index] = true
+		}
+		if next.Is(":=") {
 			s.requireCopy(name.end+1, t, ";")
 		}
 	}

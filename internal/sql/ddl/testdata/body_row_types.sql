@@ -269,6 +269,93 @@ DROP TABLE rates; CREATE TABLE rates (id int)
 DROP INDEX by_key
 --> DROP INDEX
 
+-- Neither is an alias, a keyword or a variable that has the name of a table.
+CREATE TABLE tags (id int); CREATE TABLE zone (id int);
+  CREATE FUNCTION list_tags(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ DECLARE shape shape; BEGIN
+    shape.a := (WITH RECURSIVE tags AS (SELECT x AS tags) SELECT max(tags) FROM (SELECT tags FROM tags) tags);
+    EXECUTE 'SELECT 1 FROM (SELECT 1 AS id) AS tags WHERE tags.id = 1';
+    RETURN shape.a + extract(year FROM timestamp '2020-01-01' AT TIME ZONE 'UTC'); END $$
+--> CREATE TABLE
+CREATE INDEX by_key ON items (list_tags(value))
+--> CREATE INDEX
+ALTER TABLE shape ADD COLUMN c int; ALTER TABLE shape RENAME COLUMN c TO d; ALTER TABLE shape ALTER COLUMN d TYPE text; ALTER TABLE shape DROP COLUMN d
+--> ALTER TABLE
+ALTER TABLE tags ADD COLUMN c int; ALTER TABLE tags RENAME COLUMN c TO d; ALTER TABLE tags ALTER COLUMN d TYPE text; ALTER TABLE tags DROP COLUMN d
+--> ALTER TABLE
+DROP TABLE tags, zone
+--> DROP TABLE
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- CAST.
+CREATE FUNCTION cast_shape(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN RETURN (CAST(ROW((x), 1) AS public.shape)).a; END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (cast_shape(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- A typed literal.
+CREATE FUNCTION parse_shape(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN RETURN x + (shape '(1,2)').a; END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (parse_shape(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- A column definition.
+CREATE FUNCTION define_shape(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN RETURN x + (s).a FROM jsonb_to_record('{"s": {"a": 1}}') AS r (s shape); END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (define_shape(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- A variable with the name of a keyword.
+CREATE FUNCTION declare_keyword(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ DECLARE n int; order shape; BEGIN "order".a := x; RETURN "order".a; END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (declare_keyword(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- The type of another variable.
+CREATE FUNCTION copy_type(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ DECLARE r shape; s r%TYPE; BEGIN s.a := x; RETURN s.a; END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (copy_type(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- A literal with only the name.
+CREATE FUNCTION format_name(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN EXECUTE format('SELECT (ROW($1, 0)::%s).a', 'shape') INTO x USING x; RETURN x; END $$
+--> CREATE FUNCTION
+CREATE INDEX by_key ON items (format_name(value))
+--> CREATE INDEX
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
 -- Generated columns and partition keys. An empty table prevents nothing.
 CREATE TABLE generated (value int, key int GENERATED ALWAYS AS (get_a(value)) STORED); INSERT INTO generated VALUES (1)
 --> CREATE TABLE
