@@ -15,6 +15,8 @@ A table's row type, unlike a standalone type, is not among a transaction's recor
 - A block that has built an index compares the types and names again if another schema change commits first. The test of concurrent changes found that both had committed.
 - An online change of the row type fails at its end if a dependent index has appeared. This one has no test.
 
+**Elsewhere.** The restore of single tables copies index entries, and compared only the routines with the cluster's. It now also compares the types that their quoted bodies name, or restores a missing one.
+
 **Failed attempt.** At first a table's name counted wherever an enum's does. So the alias in `unnest(x) AS tags)` prevented `ADD COLUMN` on a table `tags`. It now counts only in a cast, a declaration, a column definition or a typed literal.
 
 **Rejected, by reasoning.**
@@ -26,6 +28,5 @@ A table's row type, unlike a standalone type, is not among a transaction's recor
 A change of fields searches all bodies for the type's name; not timed.
 
 **What remains.** Names that are built at run time, the search paths of sessions, and the columns of tables that a body reads. A function whose result depends on those is not immutable.
-The restore of a single table compares the routines that its stored results depend on with the cluster's, but not the types that only their quoted bodies name; this is known only from reading.
 
-**Tests.** `internal/sql/ddl/testdata/body_row_types.sql`, `TestRedefinitionConflictsWithConcurrentResults`.
+**Tests.** `internal/sql/ddl/testdata/body_row_types.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestTableIsNotRestoredWithIndexEntriesOfAnotherRowType`.

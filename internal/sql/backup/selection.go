@@ -207,6 +207,29 @@ func (s *selection) resolveEvaluationDependencies(relation *schema.Table) {
 				failDifferent(old)
 			}
 		}
+		for _, binding := range s.source.ListNameBindings(relation, result.Expressions) {
+			if original := s.source.GetDescriptor(binding.Object); schema.GetTypeNamespace(original) != 0 && s.added[binding.Object] == nil {
+				s.resolveNamedType(original, s.source.FindTypeUse(relation, nil, result.Expressions, s.source.GetDefinedType(original).Definition.OID))
+			}
+		}
+	}
+}
+
+// resolveNamedType takes a type that a quoted body names. Unless that uses whole values, only the selected fields must match.
+func (s *selection) resolveNamedType(original schema.Descriptor, use *schema.TypeUse) {
+	namesake := s.editor.FindNamesake(s.convertName(original))
+	if use.UsesWholeValue || schema.GetTypeNamespace(namesake) == 0 {
+		s.resolveOID(original.GetObject().OID)
+		return
+	}
+	fields := s.editor.GetDefinedType(namesake).Definition.Fields
+	for _, old := range s.source.GetDefinedType(original).Definition.Fields {
+		isSame := func(field types.Field) bool {
+			return field.Name == old.Name && s.areTypesCompatible(old.Type, field.Type)
+		}
+		if slices.Contains(use.FieldNames, old.Name) && !slices.ContainsFunc(fields, isSame) {
+			failDifferent(original)
+		}
 	}
 }
 

@@ -156,6 +156,26 @@ func TestTableIsNotRestoredWithIndexEntriesOfAnotherFunction(t *testing.T) {
 	})
 }
 
+func TestTableIsNotRestoredWithIndexEntriesOfAnotherRowType(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const swapFields = "ALTER TYPE shape RENAME ATTRIBUTE a TO c; ALTER TYPE shape RENAME ATTRIBUTE b TO a; ALTER TYPE shape RENAME ATTRIBUTE c TO b"
+		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
+		servertest.Execute(t, connection, `CREATE TYPE shape AS (a int, b int); CREATE TABLE model (amount int);
+			CREATE FUNCTION get_key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+				AS 'DECLARE amount model.amount%TYPE := n; BEGIN RETURN (ROW(amount, -n)::shape).a; END';
+			CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (get_key(id)); INSERT INTO t VALUES (1)`)
+		testutil.RequireNoError(t, backUpTo(t, connection, location))
+		selection := &jobspb.Selection{Database: "defaultdb", Tables: []string{"t"}}
+		servertest.Execute(t, connection, "DROP TABLE t;"+swapFields)
+		expectMessage(t, restoreFrom(t, connection, location, selection), `"shape" of the cluster differs`)
+		servertest.Execute(t, connection, "DROP TYPE shape; ALTER TABLE model ALTER amount TYPE numeric(3, -1)")
+		expectMessage(t, restoreFrom(t, connection, location, selection), `"model" of the cluster differs`)
+		servertest.Execute(t, connection, "ALTER TABLE model ALTER amount TYPE int, ADD other text")
+		testutil.RequireNoError(t, restoreFrom(t, connection, location, selection))
+		expectTrue(t, connection, "SELECT count(*) = 1 FROM t WHERE get_key(id) = 1")
+	})
+}
+
 func TestTriggerIsNotRestoredWithAFunctionOfAnotherResult(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		connection, location := servertest.Start(t, singleNode).Connect(1), newLocation(t)
