@@ -2,7 +2,7 @@
 //
 // It follows PostgreSQL, whose CSV differs from encoding/csv: a quoted empty field is not NULL, and
 // the quote and escape characters are options. Beyond PostgreSQL, it skips a UTF-8 byte-order mark
-// (see Reader.OnAmbiguousMark), accepts mixed line endings, and skips empty lines where a row has several columns.
+// (see Reader.OnAmbiguousMark), mixes CRLF with LF, and, where a row has several columns, also with CR, and skips empty lines.
 package copyformat
 
 import (

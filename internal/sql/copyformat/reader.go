@@ -42,6 +42,8 @@ type Reader struct {
 	// isSpecial marks the bytes that end a run of plain data.
 	isSpecial [256]bool
 	isStarted bool
+	// hasCarriageReturn and hasNewline are set once a row has ended with that byte.
+	hasCarriageReturn, hasNewline bool
 	// line is where the latest row starts, and lineCount the number of finished lines.
 	line, lineCount int64
 	record          []byte
@@ -235,8 +237,9 @@ func (r *Reader) readRecord() error {
 				r.record = append(r.record, '\n')
 			}
 			if !isQuoted {
+				isCarriageReturn := r.record[len(r.record)-1] == '\r'
 				r.record = r.record[:length]
-				return nil
+				return r.checkLineEnding(isCarriageReturn)
 			}
 		case o.Format == Text && r.skipByte('.'):
 			r.record = r.record[:length]
@@ -253,6 +256,18 @@ func (r *Reader) readRecord() error {
 			isQuoted = !isQuoted
 		}
 	}
+}
+
+// checkLineEnding refuses rows of one column that end with both a lone carriage return and a newline. One of the two may be data,
+// and no missing field would show that it has split a value.
+func (r *Reader) checkLineEnding(isCarriageReturn bool) error {
+	r.hasCarriageReturn, r.hasNewline = r.hasCarriageReturn || isCarriageReturn, r.hasNewline || !isCarriageReturn
+	if !r.hasCarriageReturn || !r.hasNewline || len(r.options.columns) > 1 {
+		return nil
+	}
+	err := newFormatError("COPY data of one column has both newlines and lone carriage returns")
+	err.Hint = `Quote a CSV value that contains one. In the text format, write it as "\r" or "\n".`
+	return err
 }
 
 func (r *Reader) splitRecord() ([][]byte, error) {
