@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -92,8 +93,15 @@ func (s *rowSet) addRoutineDependencies() {
 		for _, oid := range r.Dependencies {
 			s.addNormalDependency("pg_proc", r.OID, "pg_class", oid)
 		}
-		for _, text := range r.ListStoredTexts() {
-			s.addCallDependencies("pg_proc", r.OID, *text)
+		for _, parameter := range r.Parameters {
+			s.addTextDependencies("pg_proc", r.OID, parameter.Default)
+			s.addRelationDependencies("pg_proc", r.OID, parameter.Default)
+		}
+		if r.BodyForm != schema.StringBody {
+			s.addCallDependencies("pg_proc", r.OID, r.Body)
+			for _, statement := range pgerror.Must(parse.Parse(r.Body)) {
+				s.addNamedTypeDependencies("pg_proc", r.OID, statement.Node)
+			}
 		}
 		for _, oid := range s.listNeededConstraints(r) {
 			s.addNormalDependency("pg_proc", r.OID, "pg_constraint", oid)

@@ -238,9 +238,7 @@ func addDependencies(s *rowSet) {
 				addDependency("pg_class", table.OID, target.OID, 0, normal)
 			}
 			for _, check := range table.Checks {
-				for _, referenced := range schema.ListDefaultSequences(check.Expression) {
-					addDependency("pg_constraint", check.OID, referenced, 0, normal)
-				}
+				s.addRelationDependencies("pg_constraint", check.OID, check.Expression)
 			}
 		}
 	}

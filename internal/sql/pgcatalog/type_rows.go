@@ -133,12 +133,22 @@ func (s *rowSet) addTypeDependency(catalog string, oid schema.OID, column kvrow.
 // addTextDependencies calls addTypeDependency for the types that text, a stored expression or query, names.
 func (s *rowSet) addTextDependencies(catalog string, oid schema.OID, text string) {
 	s.addCallDependencies(catalog, oid, text)
-	if !strings.Contains(text, ".") {
-		return
+	if strings.Contains(text, ".") {
+		s.addNamedTypeDependencies(catalog, oid, pgerror.Must(parse.ParseExpression("("+text+")")))
 	}
-	for _, name := range parse.ListNodes[*pg_query.TypeName](pgerror.Must(parse.ParseExpression("(" + text + ")"))) {
+}
+
+func (s *rowSet) addNamedTypeDependencies(catalog string, oid schema.OID, tree *pg_query.Node) {
+	for _, name := range parse.ListNodes[*pg_query.TypeName](tree) {
 		t, _ := plan.ResolveType(s.Resolver, name) // A type that only an earlier release has is built in.
 		s.addTypeDependency(catalog, oid, 0, t)
+	}
+}
+
+// addRelationDependencies adds the regclass literals of text, a stored expression.
+func (s *rowSet) addRelationDependencies(catalog string, oid schema.OID, text string) {
+	for _, referenced := range schema.ListDefaultSequences(text) {
+		s.addNormalDependency(catalog, oid, "pg_class", referenced)
 	}
 }
 
@@ -167,6 +177,11 @@ func (s *rowSet) addTypeDependencies() {
 			s.addTextDependencies("pg_constraint", check.OID, check.Expression)
 		}
 		s.addTextDependencies("pg_rewrite", relation.OID, relation.Query)
+		if key := relation.PartitionKey; key != nil {
+			for _, expression := range key.Expressions {
+				s.addTextDependencies("pg_class", relation.OID, expression)
+			}
+		}
 	}
 	s.visitColumnDefaults(func(oid schema.OID, _ *schema.Table, _ kvrow.ColumnID, expression string) {
 		s.addTextDependencies("pg_attrdef", oid, expression)
@@ -174,8 +189,10 @@ func (s *rowSet) addTypeDependencies() {
 	for _, u := range s.listDomains() {
 		s.addTypeDependency("pg_type", u.OID, 0, u.Domain.BaseType)
 		s.addTextDependencies("pg_type", u.OID, u.Domain.Default)
+		s.addRelationDependencies("pg_type", u.OID, u.Domain.Default)
 		for _, check := range u.Domain.Checks {
 			s.addTextDependencies("pg_constraint", check.OID, check.Expression)
+			s.addRelationDependencies("pg_constraint", check.OID, check.Expression)
 		}
 	}
 }

@@ -38,6 +38,8 @@ CREATE SEQUENCE ticket_numbers
 --> CREATE SEQUENCE
 CREATE DOMAIN ticket AS bigint DEFAULT nextval('ticket_numbers')
 --> CREATE DOMAIN
+SELECT objid::regtype::text, deptype FROM pg_depend WHERE classid = 'pg_type'::regclass AND refobjid = 'ticket_numbers'::regclass
+--> ticket | n
 CREATE TABLE numbered (id int, number ticket)
 --> CREATE TABLE
 DROP SEQUENCE ticket_numbers
@@ -51,6 +53,8 @@ CREATE SEQUENCE ticket_numbers
 --> CREATE SEQUENCE
 CREATE DOMAIN ticket AS bigint CHECK (VALUE <= currval('ticket_numbers'))
 --> CREATE DOMAIN
+SELECT conname FROM pg_depend JOIN pg_constraint c ON c.oid = objid WHERE classid = 'pg_constraint'::regclass AND refobjid = 'ticket_numbers'::regclass
+--> ticket_check
 DROP SEQUENCE ticket_numbers
 --> ERROR 2BP01: cannot drop sequence ticket_numbers because other objects depend on it
 DROP SEQUENCE ticket_numbers CASCADE
