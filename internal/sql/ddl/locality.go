@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kvkey"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -32,9 +33,10 @@ var localityParameters = map[string][]schema.LocalityKind{
 	"durability":    {schema.Regional, schema.RegionalByRow},
 	"read_lease":    {schema.Global},
 
-	schema.TTLColumnParameter:   {schema.Global, schema.Regional, schema.RegionalByRow},
-	schema.TTLOverrideParameter: {schema.Global, schema.Regional, schema.RegionalByRow},
-	schema.TTLParameter:         {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLAwaitedDependentsParameter: {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLColumnParameter:            {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLOverrideParameter:          {schema.Global, schema.Regional, schema.RegionalByRow},
+	schema.TTLParameter:                  {schema.Global, schema.Regional, schema.RegionalByRow},
 }
 
 // isPostgresParameter reports whether name tunes PostgreSQL's storage. Such a parameter has no effect.
@@ -94,6 +96,7 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 		b.completePartitionExpiry(set, reset)
 	}
 	b.applyOverrideParameter()
+	b.checkAwaitedDependents()
 	kind := schema.LocalityKind(strings.ToLower(b.getParameter("locality", string(schema.Regional))))
 	if !slices.Contains(localityParameters["locality"], kind) {
 		fail(pgerrcode.InvalidParameterValue,
@@ -116,6 +119,16 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	if colocation != oldColocation || hasParameter(set, "colocate_with") {
 		primary, keyspace := b.table.PrimaryIndex(), b.resolveColocation(colocation)
 		b.needsRewrite, primary.Keyspace = b.needsRewrite || keyspace != primary.Keyspace, keyspace
+	}
+}
+
+// checkAwaitedDependents drops ttl_awaited_dependents before cluster version 6, whose older nodes would put it into dumps for PostgreSQL.
+func (b *tableBuilder) checkAwaitedDependents() {
+	value := b.getParameter(schema.TTLAwaitedDependentsParameter, "1")
+	if count, err := strconv.Atoi(value); err != nil || count < 1 {
+		fail(pgerrcode.InvalidParameterValue, `invalid ttl_awaited_dependents "%s"; expected a positive integer`, value)
+	} else if b.Context.Txn.GetClusterVersion() < clusterversion.Version6 {
+		b.table.Parameters = slices.DeleteFunc(b.table.Parameters, schema.IsAwaitedDependentsParameter)
 	}
 }
 

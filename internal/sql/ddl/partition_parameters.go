@@ -18,7 +18,7 @@ import (
 func listLocalityOptions(t *schema.Table) (options []*pg_query.Node) {
 	for _, parameter := range t.Parameters {
 		if localityParameters[parameter.Name] != nil && parameter.Name != schema.DurabilityParameter && parameter.Name != schema.TTLOverrideParameter &&
-			!schema.IsExpiryParameter(parameter) {
+			!schema.IsExpiryParameter(parameter) && !schema.IsAwaitedDependentsParameter(parameter) {
 			options = append(options, pg_query.MakeSimpleDefElemNode(parameter.Name, pg_query.MakeStrNode(parameter.Value), 0))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/ctxtime"
@@ -163,6 +164,13 @@ func (s service) runScan(ctx context.Context, job *jobs.Execution) error {
 		pause := time.Until(time.UnixMicro(payload.NextScanTime))
 		isDue = pause <= 0
 		pgerror.Raise(ctxtime.Sleep(ctx, min(pause, schemaPollInterval)))
+	}
+	if missingCount := pgerror.Must(s.countMissingDependents(ctx, job, payload.Table)); missingCount > 0 {
+		job.RecordWarning(ctx, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+			"no row expires until %d more foreign keys and triggers of the table's dump exist, or until RESET (%s)",
+			missingCount, schema.TTLAwaitedDependentsParameter))
+		payload.NextScanTime = time.Now().Add(minPause).UnixMicro()
+		return job.Restart(ctx, payload)
 	}
 	startTime := time.Now()
 	keptCounts := pgerror.Must(job.ProcessSpans(ctx, jobs.Pass{Spans: spans, IsReadOnly: true}))

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"regionsql/internal/sql/parse"
@@ -28,7 +29,7 @@ const (
 var (
 	localityParameters = []string{
 		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
-		"durability", schema.TTLColumnParameter, schema.TTLParameter, schema.TTLOverrideParameter,
+		"durability", schema.TTLColumnParameter, schema.TTLParameter, schema.TTLOverrideParameter, schema.TTLAwaitedDependentsParameter,
 	}
 	// randomUUIDCall also matches quoted tokens, so that it never starts inside one.
 	randomUUIDCall = regexp.MustCompile(`(?:(?:` + identifierPattern + `|[\w$]+)\.)?` +
@@ -79,6 +80,13 @@ func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Param
 	}
 	if s.Catalog.HasHiddenOverride(table) && s.isDumping() {
 		parameters = append(parameters, schema.Parameter{Name: schema.TTLOverrideParameter, Value: "on"})
+	}
+	hasTTL := slices.ContainsFunc(parameters, schema.IsExpiryParameter) || s.Catalog.GetExpiryParameters(table) != schema.ExpiryParameters{}
+	if hasTTL && s.isDumping() {
+		if count := s.Catalog.CountDeletionDependents(table); count > table.GetAwaitedDependentCount() {
+			parameters = append(slices.DeleteFunc(parameters, schema.IsAwaitedDependentsParameter),
+				schema.Parameter{Name: schema.TTLAwaitedDependentsParameter, Value: strconv.Itoa(count)})
+		}
 	}
 	return parameters
 }

@@ -1,5 +1,5 @@
 CREATE TABLE bad (id int) WITH (localty = 'global');
---> ERROR 22023: unrecognized parameter "localty"; valid parameters are: colocate_with, durability, home_region, locality, read_lease, read_replicas, region_column, region_from, ttl, ttl_column, ttl_override, and those of PostgreSQL
+--> ERROR 22023: unrecognized parameter "localty"; valid parameters are: colocate_with, durability, home_region, locality, read_lease, read_replicas, region_column, region_from, ttl, ttl_awaited_dependents, ttl_column, ttl_override, and those of PostgreSQL
 CREATE TABLE bad (id int) WITH (locality = 'everywhere');
 --> ERROR 22023: invalid locality "everywhere"; valid localities are: global, regional, regional_by_row
 CREATE TABLE bad (id int) WITH (home_region = 'mars');
