@@ -584,3 +584,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
 | [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | A backup's checkpoints are not encrypted |
+| [Rows expired while a dump loaded](rows-expire-while-dump-loads.md) | Expiry awaits the dump's foreign keys and triggers |
+| [`COPY` split a value at a stray carriage return](copy-splits-value-at-carriage-return.md) | One column cannot mix a lone CR with newlines |
+| [A dump had objects before those that they need](dump-lacks-dependencies.md) | `pg_depend` has the rows of partitions' triggers, domains, routines and partition keys |
+| [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Open |
+| [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |

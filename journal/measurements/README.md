@@ -42,6 +42,7 @@
 | [Scenarios at half of the sustained rate](scenarios-at-half-rate.md) | Durations, invalid runs and likely causes of the misses |
 | [Long runs of release 0.4.0](release-0.4.0.md) | Seeds, histories and the two violations of the audit |
 | [The rolling upgrade from 0.4.0](upgrade-from-0.4.0.md) | Real processes under load, with a feed, an archive and jobs; the fixtures of all releases |
+| [Verdicts on the silent differences](silent-differences.md) | Which documented differences from PostgreSQL lose data or give wrong results |
 | [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |
 | [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is that of 0.4.0 at a fixed rate; a publication adds 3 to 12% |
 | [Overload against 0.4.0](overload-against-0.4.0.md) | Goodput holds at twice the capacity, but not for the shop at four times or after a kill |
