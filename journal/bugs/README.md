@@ -589,3 +589,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A dump had objects before those that they need](dump-lacks-dependencies.md) | `pg_depend` has the rows of partitions' triggers, domains, routines and partition keys |
 | [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Open |
 | [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |
+| [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |

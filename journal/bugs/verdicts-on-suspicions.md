@@ -74,7 +74,7 @@ unless a row says otherwise. Comparisons with PostgreSQL 15 used one real node. 
 | A clock that is wrong through an asymmetric path to its time source gets only a warning | Confirmed. It is the drift of a region, and open. [The daemon reports the same for a distant source](../design/clock-error-bound.md#checked-by-a-second-model) | The expected failure `TestDriftOfARegionStillGivesAStaleRead`, with a bound of 90 ms |
 | A neighbour over E behind an unmeasured distant clock makes a healthy gateway stale | No bug on symmetric paths: a measured peer reports its neighbours' clocks. An asymmetric path hides such a breach of the bound, as it hides drift | `TestS2SlowNeighbourHidesNoCommitOfAnUnmeasuredFastClock` |
 | The clock quorum counts peers that do not serve | [Fixed](restarted-quorum-outvotes-serving-clock.md): it gave stale reads | `TestS2RestartedQuorumYieldsToTheOnlyServingClock` |
-| Large remote reads fill a reply queue, which closes the connection and gives `58R01` | Confirmed and open for `58R01`. No connection closes: a large reply is refused and repeated | On six processes, 120 of 150 clients that read rows of 4 MB from another region got `58R01`, while their replies waited for the link. Not counting the refusals as waits left 108. The expected failure is `TestLargeRemoteReadsStillGiveAFalseRefusal` |
+| Large remote reads fill a reply queue, which closes the connection and gives `58R01` | [Fixed](progress-counted-as-unavailability.md) for `58R01`. No connection closes: a large reply is refused and repeated | On six processes, 120 of 150 clients that read rows of 4 MB from another region got `58R01`, while their replies waited for the link. Not counting the refusals as waits left 108. `TestRepliesThatWaitForTheLinkCauseNoRefusal` has the fix |
 | Bulk commits with keys of 4 KB cause an election, and get `54000` at 130 MB | [Fixed](long-keys-fill-bulk-commit.md). Both repeated on real processes | `TestRunListsAFractionOfItsKeys` |
 | The foreign key check of a `DELETE` stops the inserts of the scanned table for seconds | Already fixed: [the key is the filter of that scan](../../docs/contention.md#scans) | On one real node with 600,000 children and no index, three deletions took 0.26 to 0.82 s. The slowest insert took 143 ms meanwhile, and 152 ms before |
 

@@ -45,9 +45,7 @@ func TestScanOutlastsTheTimeoutOnlyWhileItsReplicaRunsIt(t *testing.T) {
 						request.Reply(nil)
 					}
 				})
-				span := kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 2}, kvkey.FirstUserKeyspace, 1))
-				read := &protocol.ReadRequest{Group: testGroup, Cursors: []protocol.Cursor{{Span: span, Limit: 8 * protocol.MaxInlineScanRows}}}
-				scan := &Call{Request: read, Group: testGroup, Home: 2}
+				scan := newLargeScan()
 				if test.isNearby {
 					scan.Nearby = &NearbyReplicas{Nodes: []clusterid.NodeID{4}, fallbackDeadline: startedAt.Add(homeFallbackDelay)}
 				}
@@ -58,6 +56,48 @@ func TestScanOutlastsTheTimeoutOnlyWhileItsReplicaRunsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Node 4 runs the first scan for 3 s, and neither runs nor answers the second.
+func TestProgressOfAScanExtendsNoLaterStatement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, replyDelay = 500 * time.Millisecond, 3 * time.Second
+		network := memnet.New(1)
+		router := startRouter(t, network, func(clusterid.NodeID) protocol.Status { return protocol.NotLeader })
+		router.leaders.Store(testGroup, clusterid.NodeID(4))
+		time.Sleep(time.Second) // The HLC of a new router is ahead of the other clocks.
+		replica, repliesAt := transporttest.StartWithConfig(t, network, 4, transport.Config{}), time.Now().Add(replyDelay)
+		replica.Handle(protocol.MethodRead, func(request transport.Request) {
+			if delay := time.Until(repliesAt); delay > 0 {
+				time.AfterFunc(delay, func() { codec.EncodeTemporarily(&protocol.Response{}, request.Reply) })
+			}
+		})
+		replica.Handle(protocol.MethodProbeScan, func(request transport.Request) {
+			if time.Now().Before(repliesAt) {
+				request.Reply([]byte{1})
+			} else {
+				request.Reply(nil)
+			}
+		})
+		session := router.NewSession(noTransaction{})
+		runScan := func() error {
+			session.BeginStatement(kv.StatementOptions{UnavailableTimeout: timeout}, new(kv.Stats))
+			return session.RunCalls(t.Context(), []*Call{newLargeScan()}, CallOptions{})
+		}
+		if err := runScan(); err != nil {
+			t.Fatal(err)
+		}
+		startedAt := time.Now()
+		if err := runScan(); err == nil || time.Since(startedAt) > timeout {
+			t.Errorf("error %v after %v, expected one within %v", err, time.Since(startedAt), timeout)
+		}
+	})
+}
+
+func newLargeScan() *Call {
+	span := kvkey.PrefixSpan(kvkey.AppendIndexPrefix(nil, kvkey.Partition{Home: 2}, kvkey.FirstUserKeyspace, 1))
+	read := &protocol.ReadRequest{Group: testGroup, Cursors: []protocol.Cursor{{Span: span, Limit: 8 * protocol.MaxInlineScanRows}}}
+	return &Call{Request: read, Group: testGroup, Home: 2}
 }
 
 func TestLateNearbyReplicaLeavesTimeForTheHome(t *testing.T) {

@@ -45,9 +45,10 @@ type Session struct {
 	// mayWaitForLocks is the CallOptions.WaitsForLocks of the counted calls.
 	mayWaitForLocks bool
 
+	progress attemptProgress
+
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
-	progress     attemptProgress
 	lockTimeout  time.Duration
 	stats        *kv.Stats
 	backOffCount int
@@ -355,6 +356,7 @@ func (s *Session) pickNode(c *Call) clusterid.RegionID {
 
 // awaitCalls gives each call a response. An attempt that it abandons gets protocol.Unknown.
 func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOptions, startedAt time.Time) error {
+	s.progress = attemptProgress{} // An earlier probe refers to a call that another session may have reused.
 	for _, c := range calls {
 		waitsForLocks := c.waitsForLocks(options)
 		for c.isPending() {
