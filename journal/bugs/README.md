@@ -198,6 +198,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |
 | [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
 | [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences, and failing rows are kept |
+| [Recoveries from a backup gave several rows one value of a sequence](repeated-fills-repeat-sequence-values.md) | An exhausted sequence has a stored counter, and a dropped one keeps its position |
 | [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |
 | [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | The drop waits for a replica that may be the newest |
 | [A region's drop and a schema change stalled after a bulk deletion](emptiness-check-passes-one-deleted-row.md) | The pages of a scan grow after an empty one |

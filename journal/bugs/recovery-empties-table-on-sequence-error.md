@@ -13,6 +13,6 @@ values could collide with other regions' rows. If an expression computes a name,
 128 MiB of keys for each rewrite. Within one page, such rows, or equal entries of a unique index, violated an invariant and ended the new voters' processes. An import now writes each key once.
 
 **What remains.** A row whose own values give no primary key, or a taken one, is printed and omitted: the table cannot hold it. The original statement
-succeeded, so a lost commit had changed or deleted that row. Recoveries of two regions can use the same out-of-range value; the check of unique keys lists that.
+succeeded, so a lost commit had changed or deleted that row. Recoveries of two regions used the same out-of-range values until [a later fix](repeated-fills-repeat-sequence-values.md).
 
 **Test.** `TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks`.

@@ -28,7 +28,7 @@ unless a row says otherwise. Comparisons with PostgreSQL 15 used one real node. 
 | Such a recovery lacks the rows that an `ALTER TABLE` rewrote after its source's timestamp | Confirmed and documented. It is refused without that flag | `TestS20RewriteThatWasNotExportedIsRefused` |
 | It keeps rows whose enum label a global recovery has lost | Confirmed and documented. The rows are listed | `TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer` |
 | It keeps values that exceed their type or differ from their expression, after a lost schema change | Confirmed and documented. The rows are listed | `TestS21RecoveryListsTheValuesOfALostWidening`, `TestS21RecoveryListsTheRowsOfALostDropExpression` |
-| A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | Confirmed and documented: the output names the columns and the exhausted sequence | `TestS20RecoveryFillsAColumnThatTheBackupLacks`. Two regions both used 0, -1 and -2, and the second recovery listed the three duplicates in a unique index |
+| A recovery from a backup refills a later column with other values, and two regions' recoveries can use one out-of-range value of a sequence | The first is confirmed and documented: the output names the columns. The second is [fixed](repeated-fills-repeat-sequence-values.md) | `TestS20RecoveryFillsAColumnThatTheBackupLacks`. Two regions both used 0, -1 and -2, and the second recovery listed the three duplicates in a unique index |
 | A global recovery loses cross-region and bulk commits of surviving regions | Not reproduced. A commit that no survivor has is lost as a whole, as documented | `TestS21GlobalRecoveryKeepsABulkCommitOfASurvivorWholeOrNotAtAll` loses the other regions at six steps of a bulk commit. In another run all nodes crashed just after a cross-region commit, which was kept whole |
 | An archive cannot restore the period around a recovery, and can hold commits that a global recovery lost | Confirmed and documented: a recovery starts a new chain, and both chains restore exactly | `TestRecoveryStartsANewChain` |
 

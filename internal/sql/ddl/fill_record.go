@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"regionsql/internal/base/codec"
@@ -88,25 +89,56 @@ func (h FillHistory) ListFills(relation *schema.Table) (fills []*Fill) {
 	return fills
 }
 
+// listSequences returns those from which a repetition of r can draw, also if they have been dropped.
+func (r *Fill) listSequences() []*schema.Table {
+	named := r.Catalog.FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil })
+	return slices.AppendSeq(named, maps.Values(r.Source.Change.Sequences))
+}
+
+// collectSequenceKeys returns the keys of the rows of sequences.
+func collectSequenceKeys(sequences []*schema.Table) map[string]bool {
+	keys := map[string]bool{}
+	for _, relation := range sequences {
+		for _, key := range listSequenceStorage(relation) {
+			keys[string(key)] = true
+		}
+	}
+	return keys
+}
+
 // deleteUnusedFills reads in a transaction of its own, which conflicts with no schema change. An unused record
-// stays unused.
-func (m *Manager) deleteUnusedFills(ctx context.Context) error {
-	var unused FillHistory
+// stays unused. retainedKeys are the rows of the other records' sequences, which must outlast a DROP SEQUENCE: a repeated
+// fill would otherwise start over, with the values of the surviving rows. They are deleted with their last record.
+func (m *Manager) deleteUnusedFills(ctx context.Context) (retainedKeys map[string]bool, _ error) {
+	var unusedKeys [][]byte
 	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
 		catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
-		unused = readFills(ctx, txn)
+		history := readFills(ctx, txn)
+		unused := maps.Clone(history)
+		var retained []*schema.Table
 		for _, relation := range catalog.ListBaseTables() {
-			for _, fill := range unused.ListFills(relation) {
+			for _, fill := range history.ListFills(relation) {
 				delete(unused, string(fill.Key))
+				retained = append(retained, fill.listSequences()...)
+			}
+		}
+		unusedKeys, retainedKeys = nil, collectSequenceKeys(retained)
+		liveKeys := collectSequenceKeys(catalog.FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil }))
+		for _, fill := range unused {
+			unusedKeys = append(unusedKeys, fill.Key)
+			for key := range collectSequenceKeys(fill.listSequences()) {
+				if !retainedKeys[key] && !liveKeys[key] {
+					unusedKeys = append(unusedKeys, []byte(key))
+				}
 			}
 		}
 	})
-	if err != nil || len(unused) == 0 {
-		return err
+	if err != nil || len(unusedKeys) == 0 {
+		return retainedKeys, err
 	}
-	return m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		for _, fill := range unused {
-			pgerror.Raise(txn.Delete(fill.Key))
+	return retainedKeys, m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		for _, key := range unusedKeys {
+			pgerror.Raise(txn.Delete(key))
 		}
 	})
 }

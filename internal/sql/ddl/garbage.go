@@ -22,12 +22,15 @@ const (
 	maxConcurrentCollections = 16
 )
 
+func listSequenceStorage(relation *schema.Table) [][]byte {
+	return append(slices.Concat(table.ListSequenceKeys(relation.Sequence), table.ListLimitKeys(relation.OID)), table.GetOverflowKey(relation.OID))
+}
+
 // ListStorage returns the index prefixes and the sequence keys of relation, which may be nil.
 func ListStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 	for _, version := range listVersions(relation) {
 		if version.Sequence != nil {
-			storage = append(storage, table.ListSequenceKeys(version.Sequence)...)
-			storage = append(storage, table.ListLimitKeys(version.OID)...)
+			storage = append(storage, listSequenceStorage(version)...)
 		}
 		for _, index := range dml.ListSortedIndexes(version, regions) {
 			for _, span := range index.ListSpans() {
@@ -105,9 +108,11 @@ func (m *Manager) collectGarbage(ctx context.Context, job *jobs.Execution) error
 			return err
 		}
 	}
-	if err := m.deleteUnusedFills(ctx); err != nil {
+	retainedKeys, err := m.deleteUnusedFills(ctx)
+	if err != nil {
 		return err
 	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return retainedKeys[string(key)] })
 	return job.CommitAndFinish(ctx, func(txn kv.Txn) (err error) {
 		for i := 0; i < len(keys) && err == nil; i++ {
 			err = txn.Delete(keys[i])

@@ -132,7 +132,7 @@ func (s *conversionSession) NextSequenceValue(ctx context.Context, oid schema.OI
 		value, err = s.recorded.NextSequenceValue(ctx, oid)
 	}
 	if relation := s.recorded.catalog.GetTable(oid); relation != nil && relation.Sequence != nil {
-		return s.conversion.replaceExhaustedValue(relation.Sequence, value, err)
+		return s.replaceExhaustedValue(ctx, relation, value, err)
 	}
 	return value, err
 }

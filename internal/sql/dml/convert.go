@@ -56,13 +56,13 @@ type Conversion struct {
 	settings map[string]string
 	// HasExhaustedSequence is set once a row has got a value outside of the range of its sequence.
 	HasExhaustedSequence bool
-	// overflowCounts holds the number of such values, by schema.Sequence.StateID.
-	overflowCounts map[int64]int64
+	// overflowBlocks is indexed by the OID of a sequence.
+	overflowBlocks map[schema.OID]overflowBlock
 }
 
 // NewConversion takes ChangeInputs.Settings.
 func NewConversion(settings map[string]string) *Conversion {
-	return &Conversion{settings: settings, overflowCounts: map[int64]int64{}}
+	return &Conversion{settings: settings, overflowBlocks: map[schema.OID]overflowBlock{}}
 }
 
 func isEntryOf(index *table.Index, pair kv.Pair) bool {

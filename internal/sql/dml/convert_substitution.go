@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -80,23 +81,39 @@ func chooseSubstitutions(
 	return descriptions, transientErr
 }
 
+// overflowBlock holds the unused results of table.Sequences.ReserveOverflowIndexes, from next to before end.
+type overflowBlock struct{ next, end, usedCount int64 }
+
+// A block grows with the number of used values, so at most minOverflowBlockSize or an eighth of them are wasted.
+const minOverflowBlockSize, overflowBlockDivisor = 32, 8
+
 // replaceExhaustedValue passes the results of nextval on, unless the sequence is exhausted: the lost backfill has used
 // its values already. The replacement lies outside of the sequence's range, so no surviving row has drawn it.
-func (v *Conversion) replaceExhaustedValue(sequence *schema.Sequence, value int64, err error) (int64, error) {
+func (s *conversionSession) replaceExhaustedValue(ctx context.Context, relation *schema.Table, value int64, err error) (int64, error) {
 	if err == nil || pgerror.GetCode(err) != pgerrcode.SequenceGeneratorLimitExceeded {
 		return value, err
 	}
+	v, sequence := s.conversion, relation.Sequence
+	block := v.overflowBlocks[relation.OID]
+	if block.next == block.end {
+		size := max(minOverflowBlockSize, block.usedCount/overflowBlockDivisor)
+		first, err := s.recorded.sequences.ReserveOverflowIndexes(ctx, relation.OID, block.end, size)
+		if err != nil {
+			return 0, err
+		}
+		block.next, block.end = first, first+size
+		v.overflowBlocks[relation.OID] = block
+	}
 	_, lowest, highest, _ := sequence.Type.EscrowRange()
-	count := v.overflowCounts[sequence.StateID]
 	switch {
-	case sequence.Minimum > lowest+count:
-		value = sequence.Minimum - 1 - count
-	case sequence.Maximum < highest-count:
-		value = sequence.Maximum + 1 + count
+	case sequence.Minimum > lowest+block.next:
+		value = sequence.Minimum - 1 - block.next
+	case sequence.Maximum < highest-block.next:
+		value = sequence.Maximum + 1 + block.next
 	default:
 		return 0, err
 	}
-	v.overflowCounts[sequence.StateID]++
+	v.overflowBlocks[relation.OID] = overflowBlock{block.next + 1, block.end, block.usedCount + 1}
 	v.HasExhaustedSequence = true
 	return value, nil
 }

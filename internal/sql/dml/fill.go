@@ -97,7 +97,7 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 			generate = func(s *exec.State) (types.Value, error) {
 				draw, err := s.Sequences.NextValue(s.Ctx, sequence)
 				if session, isRepeated := s.Session.(*conversionSession); isRepeated {
-					draw.Value, err = session.conversion.replaceExhaustedValue(sequence.Sequence, draw.Value, err)
+					draw.Value, err = session.replaceExhaustedValue(s.Ctx, sequence, draw.Value, err)
 				}
 				return types.NewInt(draw.Value), err
 			}

@@ -51,10 +51,13 @@ type limitRow struct {
 	ruleVersion int64
 }
 
+func getLimitKey(sequence schema.OID, rowIndex byte) []byte {
+	return append(GetSystemKey(kvkey.UnleasedGlobal, schema.SequenceLimitIndex, int64(sequence)), rowIndex)
+}
+
 // ListLimitKeys returns the keys of positionLimitRow and schemaLimitRow, which outlast a RESTART.
 func ListLimitKeys(sequence schema.OID) [][]byte {
-	prefix := slices.Clip(GetSystemKey(kvkey.UnleasedGlobal, schema.SequenceLimitIndex, int64(sequence)))
-	return [][]byte{append(prefix, positionLimitRow), append(prefix, schemaLimitRow)}
+	return [][]byte{getLimitKey(sequence, positionLimitRow), getLimitKey(sequence, schemaLimitRow)}
 }
 
 func decodeLimit(row kvrow.Row) (limit limitRow) {
