@@ -51,6 +51,11 @@ func TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips(t *testi
 			lost: "DROP TABLE small", minCount: 32},
 		{name: "as_text", options: "INCREMENT 1000000", kept: "CREATE TABLE named (id int DEFAULT nextval('as_text'::text))",
 			lost: "DROP TABLE named", minCount: 32},
+		{name: "in_function", options: "INCREMENT 1000000", kept: `CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('in_function') $$;
+			CREATE TABLE indirect (id int DEFAULT draw())`, lost: "CREATE OR REPLACE FUNCTION draw() RETURNS bigint RETURN 1", minCount: 32},
+		{name: "in_trigger", options: "INCREMENT 1000000", kept: `CREATE FUNCTION assign() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN NEW.id := nextval('in_trigger'); RETURN NEW; END $$; CREATE TABLE triggered (id int);
+			CREATE TRIGGER assign BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION assign()`, lost: "DROP TRIGGER assign ON triggered", minCount: 32},
 		{name: "lowered", options: "START 500 MAXVALUE 1000", kept: "SELECT setval('lowered', 1)", lost: "SELECT setval('lowered', 500)"},
 		{name: "cyclic", options: "MAXVALUE 1000", lost: "ALTER SEQUENCE cyclic CYCLE", minCount: 60},
 	}

@@ -75,3 +75,29 @@ func TestS21RecoveryKeepsASequenceWithinTheValuesThatItsColumnHolds(t *testing.T
 			SELECT bool_and(least(a, b, c::int, -d, e) > 10) FROM added`)
 	})
 }
+
+func TestS21RecoveryKeepsASequenceWithinTheIntegerColumnThatARoutineFills(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE s1; CREATE SEQUENCE s2; CREATE SEQUENCE "S3"; CREATE SEQUENCE s4; CREATE SEQUENCE s5;
+			CREATE SEQUENCE wide_default; CREATE SEQUENCE wide_trigger;
+			CREATE FUNCTION draw1() RETURNS bigint LANGUAGE sql AS $$ SELECT NEXTVAL('s1') $$;
+			CREATE FUNCTION draw2() RETURNS bigint RETURN nextval('s2');
+			CREATE FUNCTION recurse(depth int) RETURNS bigint LANGUAGE plpgsql AS $$
+				BEGIN IF depth = 0 THEN RETURN draw2(); END IF; RETURN recurse(depth - 1); END $$;
+			CREATE FUNCTION draw5() RETURNS bigint RETURN nextval('s5');
+			CREATE FUNCTION draw_wide() RETURNS bigint RETURN nextval('wide_default');
+			CREATE FUNCTION assign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				IF NEW.c IS NULL THEN NEW.c := nextval('public."S3"'); END IF;
+				SELECT nextval('s4'::regclass) INTO NEW.d;
+				new.e = draw5();
+				IF NEW.a = NEW.b THEN NEW.g := nextval('wide_trigger'); END IF;
+				RETURN NEW; END $$;
+			CREATE TABLE items (a int DEFAULT draw1(), b int DEFAULT recurse(2), c int, d int, e int, f bigint DEFAULT draw_wide(), g bigint)
+				WITH (locality = 'global');
+			CREATE TRIGGER assign BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION assign()`)
+		loseGlobalEntries(t, cluster, "INSERT INTO items DEFAULT VALUES")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "have skipped")
+		expectTrue(t, connection, "INSERT INTO items DEFAULT VALUES RETURNING 67108865 = ALL (ARRAY[a, b, c, d, e]) AND f = 281474976710657 AND g = f")
+	})
+}

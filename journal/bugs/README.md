@@ -510,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [After a global recovery, a padded sequence gave every row the same text](sequence-skip-truncates-padded-text.md) | Strings and short decimals get the narrow distance |
 | [A global recovery advanced a sequence past the range of its domain](sequence-skip-exceeds-domain.md) | The default of a domain counts like that of a column |
 | [Before `finalize`, a global recovery repeated values that 0.4.0 had returned](mixed-cluster-repeats-sequence-values.md) | The short skip for strings, decimals and domains waits for cluster version 6 |
+| [A global recovery advanced a sequence past the column that a routine fills](sequence-skip-exceeds-routine-column.md) | Functions in defaults, and assignments of triggers, count for `integer` columns |
 | [A recovery left a sequence behind the rows that it kept](sequence-behind-kept-rows.md) | The check advances it, unless that takes most of its range |
 | [A backup during a recovery restored a broken index as valid](backup-during-repair.md) | The restored table still awaits its repair |
 | [A recovery could not call user-defined functions](recovery-cannot-call-functions.md) | Its expressions run in a copy of the session, in the database of their table |

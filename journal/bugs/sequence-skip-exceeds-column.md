@@ -15,6 +15,6 @@ or of the width of `lpad`. A name in a text counts for each sequence of that nam
 
 **Cost.** While a region is unreachable, the sequence of a `smallint` column gives 2,047 values, as a `smallserial` does, and one that is padded to six digits 62,499.
 
-**Remaining.** A sequence that only a function or trigger calls still skips 2^48. Treating each sequence in a body as narrow would stop a `bigint` generator 11 minutes into a cut at 50,000 values a second.
+**Functions and triggers** were [added later](sequence-skip-exceeds-routine-column.md).
 
 **Tests.** `TestS21RecoveryKeepsASequenceWithinTheValuesThatItsColumnHolds`, and the cases `in_smallint` and `as_text` of `TestS21NextvalReturnsOnlyValuesThatTheRecoveryOfACutOffRegionSkips`.

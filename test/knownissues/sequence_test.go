@@ -47,21 +47,21 @@ func TestPartialRecoveryStillGivesRepeatedValuesOfASequenceWithoutAColumn(t *tes
 	})
 }
 
-// Nothing records which column a function stores the values in, so the range of that column does not limit the skip.
+// No default or trigger connects the sequence with the column, so the range of that column does not limit the skip.
 func TestSequenceInAFunctionStillGivesValuesBeyondItsColumn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, `CREATE SEQUENCE ids; CREATE FUNCTION draw_id() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('ids') $$;
-			CREATE TABLE items (id int DEFAULT draw_id()) WITH (locality = 'global')`)
+		servertest.Execute(t, connection, `CREATE SEQUENCE ids; CREATE TABLE items (id int) WITH (locality = 'global');
+			CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS $$ INSERT INTO items VALUES (nextval('ids')) $$`)
 		cluster.Kill(1, 2)
 		_, err := cluster.Recover(t.Context(), 3, servertest.RecoverOptions{
 			Name: "global", AcceptsDataLoss: true, DestroyedRegions: []string{"us-east", "us-west"}, Timeout: 2 * time.Minute,
 		})
 		testutil.RequireNoError(t, err)
-		_, err = connection.Exec(t.Context(), "INSERT INTO items DEFAULT VALUES")
+		_, err = connection.Exec(t.Context(), "SELECT add_item()")
 		if servertest.GetSQLState(err) != pgerrcode.NumericValueOutOfRange {
-			t.Errorf("the default gives the error %v, expected 22003; %s", err, removalHint)
+			t.Errorf("the function gives the error %v, expected 22003; %s", err, removalHint)
 		}
 	})
 }

@@ -110,6 +110,11 @@ func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog,
 			isAffected[affected] = true
 		}
 	}
+	// A change of any routine, trigger or name can start or end such a use.
+	before, after := base.ListIndirectIntegerSequences(), edited.ListIndirectIntegerSequences()
+	for _, oid := range slices.Concat(before, after) {
+		isAffected[oid] = isAffected[oid] || slices.Contains(before, oid) != slices.Contains(after, oid)
+	}
 	isSelected := func(t *schema.Table) bool { return isAffected[t.OID] || isAffected[t.Sequence.OwnerTable] }
 	oldRules := map[schema.OID]skipRule{}
 	for _, rule := range listSkipRules(txn, base, isSelected) {

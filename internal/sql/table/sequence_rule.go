@@ -19,7 +19,8 @@ type skipRule struct {
 	sequenceUse
 }
 
-// sequenceUse describes what stores the values of a sequence: its type, its owner, and each column or domain with it in its default.
+// sequenceUse describes what stores the values of a sequence: its type, its owner, each column or domain with it in its default,
+// and the integer columns that a routine fills from it.
 type sequenceUse struct {
 	// isNarrow is set if one of them has a narrow type.
 	isNarrow bool
@@ -143,6 +144,13 @@ func listSkipRules(txn kv.Txn, catalog *schema.Catalog, isSelected func(*schema.
 	for domain := range catalog.ListDomains {
 		if isRefined {
 			addDefault(domain.Default, domain.BaseType)
+		}
+	}
+	if isRefined {
+		for _, sequence := range catalog.ListIndirectIntegerSequences() {
+			if use := uses[sequence]; use != nil {
+				use.isNarrow = true
+			}
 		}
 	}
 	for _, relation := range relations {
