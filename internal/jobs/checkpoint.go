@@ -41,6 +41,7 @@ type homeProgress struct {
 	// startedAt precedes the batches of this Execution.
 	startedAt           hlc.Timestamp
 	hasUnreplicatedRows bool
+	store               ProgressStore
 	// sealer belongs to getOrCreateCipher.
 	sealer atomic.Pointer[cipher.AEAD]
 
@@ -107,7 +108,7 @@ func (p *homeProgress) takeCheckpoint() (checkpoint *jobspb.Checkpoint, newOutpu
 // trackHome returns the progress in home, which is saved until ctx ends.
 func (e *Execution) trackHome(ctx context.Context, home clusterid.RegionID, passes []Pass) *homeProgress {
 	p := &homeProgress{home: home, startedAt: e.registry.readClock(), tasks: map[*task]bool{}, totals: new(jobspb.Totals)}
-	p.hasUnreplicatedRows = hasUnreplicatedSpan(passes, home)
+	p.hasUnreplicatedRows, p.store = hasUnreplicatedSpan(passes, home), e.ProgressStore
 	e.homes = append(e.homes, p)
 	e.background.Go(func() {
 		for interval := minCheckpointInterval; ctxtime.Sleep(ctx, interval) == nil; {

@@ -87,6 +87,8 @@ func (l lease) lockRecord(ctx context.Context, txn kv.Txn) (*jobspb.Record, erro
 // A transaction that locks the catalog must do so before it calls Finish or MakeIrreversible, which lock the record.
 type Execution struct {
 	lease
+	// ProgressStore, unless nil, is set before ProcessSpans, by each Execution of the job.
+	ProgressStore ProgressStore
 	// background has the goroutines that end with the context of Kind.Run.
 	background sync.WaitGroup
 	// homes is set by ProcessSpans.

@@ -23,6 +23,13 @@ import (
 
 const progressKeyBytes = 32
 
+// ProgressStore keeps such progress outside of the cluster instead. It is for a job whose outputs must outlast the region.
+type ProgressStore interface {
+	// SaveProgress stores data durably, under a name that no other call gets.
+	SaveProgress(ctx context.Context, data []byte) (name string, err error)
+	LoadProgress(ctx context.Context, name string) ([]byte, error)
+}
+
 // errProgressKeyLost follows the loss or the drop of the key's region.
 var errProgressKeyLost = errors.New("the key of a job's checkpoint no longer exists")
 
@@ -34,9 +41,8 @@ func hasUnreplicatedSpan(passes []Pass, home clusterid.RegionID) bool {
 	})
 }
 
-// needsSealing excludes a job with a snapshot. Its outputs may be the only copy of the rows once their region, and so the key, is lost.
 func (l lease) needsSealing(p *homeProgress) bool {
-	if !p.hasUnreplicatedRows || l.record.Snapshot != 0 || l.registry.config.Router == nil {
+	if !p.hasUnreplicatedRows || l.registry.config.Router == nil {
 		return false
 	}
 	view := l.registry.config.Router.GetTopology()
@@ -96,16 +102,23 @@ func (l lease) encodeProgress(ctx context.Context, p *homeProgress, message prot
 	if !l.needsSealing(p) {
 		return encodeRow(message)
 	}
-	sealer, err := l.getOrCreateCipher(ctx, p)
-	if err != nil {
-		return nil, err
-	}
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
 	row, err := encodeRow(removeKeys(message))
-	return row.AppendBytes(sealedColumn, sealer.Seal(nil, nil, encoded, nil)), err
+	if err != nil {
+		return nil, err
+	}
+	if p.store != nil {
+		name, err := p.store.SaveProgress(ctx, encoded)
+		return row.AppendBytes(referenceColumn, []byte(name)), err
+	}
+	sealer, err := l.getOrCreateCipher(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return row.AppendBytes(sealedColumn, sealer.Seal(nil, nil, encoded, nil)), nil
 }
 
 // removeKeys returns the part of message that a Status needs.
@@ -122,10 +135,22 @@ func removeKeys(message proto.Message) proto.Message {
 
 // decodeProgress reverses encodeProgress.
 func decodeProgress[M any, P messagePointer[M]](ctx context.Context, l lease, p *homeProgress, row kvrow.Row) (P, error) {
-	sealed := findColumn(row, sealedColumn)
-	if sealed == nil {
+	var encoded []byte
+	var err error
+	if name := findColumn(row, referenceColumn); name != nil {
+		encoded, err = p.store.LoadProgress(ctx, string(name))
+	} else if sealed := findColumn(row, sealedColumn); sealed != nil {
+		encoded, err = l.unsealProgress(ctx, p, sealed)
+	} else {
 		return decodeRow[M, P](row)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeRow[M, P](kvrow.NewRow(nil).AppendBytes(messageColumn, encoded))
+}
+
+func (l lease) unsealProgress(ctx context.Context, p *homeProgress, sealed []byte) ([]byte, error) {
 	sealer, err := l.getOrCreateCipher(ctx, p)
 	if err != nil {
 		return nil, err
@@ -134,5 +159,5 @@ func decodeProgress[M any, P messagePointer[M]](ctx context.Context, l lease, p 
 	if err != nil {
 		return nil, errProgressKeyLost
 	}
-	return decodeRow[M, P](kvrow.NewRow(nil).AppendBytes(messageColumn, encoded))
+	return encoded, nil
 }

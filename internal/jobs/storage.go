@@ -38,6 +38,8 @@ const (
 	epochColumn kvrow.ColumnID = 2
 	// sealedColumn has the encrypted message, if messageColumn omits its keys. It is written from cluster version 6 on.
 	sealedColumn kvrow.ColumnID = 3
+	// referenceColumn replaces sealedColumn in a job with a ProgressStore, and has the name of the message there.
+	referenceColumn kvrow.ColumnID = 4
 )
 
 func getIndexPrefix(index uint32) []byte {

@@ -582,7 +582,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bulk write of global rows stopped reads everywhere](global-bulk-write-stops-reads.md) | Its rate follows the lag of all nodes |
 | [A leader ignored a follower's smaller memory limit](leader-ignores-smaller-follower.md) | The follower reports its share |
 | [One full disk invalidated a slot](full-disk-invalidates-slot.md) | The node discards only its own copy |
-| [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries and backups remain |
+| [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
 | [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | A backup's checkpoints are not encrypted |
@@ -592,3 +592,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Open |
 | [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |
 | [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |
+| [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | Its checkpoints are files in its location |

@@ -18,8 +18,15 @@ unreplicated rows, removed that region, and resumed the backup. Before that encr
 The key was destroyed with the rows. The backup could not read the list of that region's files, and started over
 after the recovery, without the 2,000 rows that it had copied. With `export = all` the key survived, and the backup kept its snapshot.
 
-**Fix.** The encryption is undone for backups, since that loss is worse than the leak. `TestResumedBackupKeepsTheCopiedRowsOfADestroyedRegion` shows the fix, and
-`TestCheckpointOfABackupStillGivesAnUnreplicatedKeyToAnotherRegion` the leak.
+**First fix.** The encryption was undone for backups, since that loss is worse than the leak. So keys of such rows again reached every disk.
 
-**Not tried.** Keeping the key in the coordinator's memory would cover a pause, but no change of the coordinator. A fix would write that list to the backup's location, whose manifest
-has the same keys, and leave the checkpoint of a finished home unencrypted.
+**Fix.** From cluster version 6 on, the coordinator writes each checkpoint and each new list of files of such a region to the backup's main location, whose manifest has the same keys.
+The global row has the sizes for the job's status, and the file's name. That name is random and the file is written before the commit, so a replaced coordinator overwrites nothing.
+Rows of earlier versions are still read, also beside new ones. A damaged or missing file fails the backup.
+
+**Rejected.** A key in the coordinator's memory covers a pause, but no change of the coordinator. Deleting the files at the end would need a permission that a backup does not need today.
+
+**Cost.** Up to two small files, and six requests, for each checkpoint of such a region: every 5 to 30 s while it makes progress. They stay in the location.
+
+**Tests.** `TestResumedBackupKeepsTheCopiedRowsOfADestroyedRegion`, `TestCheckpointOfABackupTakesNoUnreplicatedKeyToAnotherRegion`, `TestDamagedProgressFileFailsItsBackup`, and
+`TestBackupOfUnreplicatedTablesHasEachRowOnceAfterFaults`, with failovers, an outage of the location and an upgrade.

@@ -7,7 +7,7 @@
 **Cause.** A job's checkpoints and outputs are global rows. They have the key at which each range continues, and the first keys of a backup's files.
 
 **Fix.** For a home with such rows they are encrypted. The key is one permanent row in that region's unreplicated partition, and a coordinator elsewhere has it only in memory. The plain
-part keeps the sizes that the job's status needs. If the region is lost with the key, the job repeats its work in that home. [A backup is exempt](checkpoint-outlives-its-key.md).
+part keeps the sizes that the job's status needs. If the region is lost with the key, the job repeats its work in that home. [A backup uses its location instead](checkpoint-outlives-its-key.md).
 
 **Rejected.** Storing the checkpoint itself in the region. The end or the rollback of a job would then need that region, to delete it.
 

@@ -82,6 +82,7 @@ func (s *Service) runBackup(ctx context.Context, job *jobs.Execution) error {
 		return s.planBackup(ctx, job, &payload, l)
 	}
 	manifest := pgerror.Must(l.readManifest(ctx, getPlanName(payload.Id)))
+	job.ProgressStore = progressStore{l, manifest.ID}
 	_, err := job.ProcessSpans(ctx, manifest.listPasses()...)
 	if errors.Is(err, jobs.ErrSnapshotLost) && payload.SnapshotCount < maxSnapshotCount {
 		return s.planBackup(ctx, job, &payload, l)

@@ -19,10 +19,11 @@ import (
 
 // A backup in a location consists of these files:
 //
-//	data/ID/plan    the Manifest, which shows each worker that it shares the location
-//	data/ID/marker  the same for the location of a region
-//	data/ID/HASH    the entries of one span of one index, in the location of their region
-//	manifest        the Manifest and the list of the data files, written last
+//	data/ID/plan        the Manifest, which shows each worker that it shares the location
+//	data/ID/marker      the same for the location of a region
+//	data/ID/HASH        the entries of one span of one index, in the location of their region
+//	data/ID/progress-*  a checkpoint of a region with unreplicated rows, which only the running job reads
+//	manifest            the Manifest and the list of the data files, written last
 //
 // ID is random for each snapshot. So a name determines its file's content, and a worker that was replaced does no harm.
 const (

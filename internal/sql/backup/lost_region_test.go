@@ -61,11 +61,13 @@ func TestResumedBackupKeepsTheCopiedRowsOfADestroyedRegion(t *testing.T) {
 	})
 }
 
-func TestCheckpointOfABackupStillGivesAnUnreplicatedKeyToAnotherRegion(t *testing.T) {
+func TestCheckpointOfABackupTakesNoUnreplicatedKeyToAnotherRegion(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		backUpAcrossPause(t, func(cluster *servertest.Cluster) {
-			if cluster.FindOnDisk(t, cluster.ListNodes("us-west")[0], []byte("private-name")) == "" {
-				t.Error("us-west has no key of eu-west; if that is fixed, make this a regression test, and edit docs/known-issues.md")
+			for _, node := range cluster.ListNodes("us-east", "us-west") {
+				if path := cluster.FindOnDisk(t, node, []byte("private-name")); path != "" {
+					t.Errorf("the file %s of node %d has a key of eu-west", path, node)
+				}
 			}
 		})
 	})

@@ -3,14 +3,19 @@ package backup_test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"regionsql/internal/clusterid"
 	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/testutil"
+	"regionsql/internal/testutil/disktest"
 )
 
 func newSecretLocation(t *testing.T) *jobspb.Location {
@@ -48,6 +53,40 @@ func TestSecretsOfEndedJobsAreOnNoDisk(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		expectSealedSecrets(t, source, location, 0)
 		expectSealedSecrets(t, target, location, 0)
+	})
+}
+
+// The file has one key, which each node in turn fetches again.
+func TestArchiveContinuesAfterEachDamageOfItsSealingKeys(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const path = servertest.DataDirectory + "/sealing-keys"
+		cluster, location := servertest.Start(t, threeNodes), newSecretLocation(t)
+		startArchive(t, cluster.Connect(1), location, time.Hour, time.Hour)
+		waitForPeriods(t, location, 1)
+		servertest.Execute(t, cluster.Connect(1), createItems)
+		intact := disktest.Files{path: string(cluster.ReadFiles(t, 1)["/"+path])}
+		for i, damage := range intact.ListRecordDamages(t, path, mathrand.New(mathrand.NewPCG(1, 2))) {
+			node := clusterid.NodeID(1 + i%3)
+			cluster.Kill(node)
+			files := disktest.ReadFiles(t, cluster.GetDisk(node), servertest.DataDirectory)
+			delete(files, path)
+			maps.Copy(files, damage.Apply())
+			cluster.ReplaceDisk(node, files.CreateDisk(t))
+			cluster.Restart(node)
+			cluster.WaitUntilReady(node)
+			servertest.Execute(t, cluster.Connect(node), "UPDATE items SET name = name || '.' WHERE id = 1")
+			servertest.WaitUntil(t, 2*time.Minute, func() error {
+				if time.Sleep(5 * time.Second); cluster.FindOnDisk(t, node, []byte(intact[path])) != "/"+path {
+					return fmt.Errorf("%s: node %d lacks the key", damage.Description, node)
+				}
+				return nil
+			})
+			cluster.Restart(node)
+			cluster.WaitUntilReady(node)
+		}
+		expected := captureState(t, cluster.GetStore(3))
+		stopArchive(t, cluster.Connect(3))
+		expectRestoredState(t, threeNodes, location, expected)
 	})
 }
 
