@@ -51,3 +51,4 @@
 | [CPU per operation at 1, 10 and 100 times the concurrency](backlog.md) | Which work grows with the backlog |
 | [The sale at full size](sale-at-full-size.md) | 50,000 full checkouts a second on separate machines, while a zone loses power |
 | [Checks that changed with the fixes of overload, locks and subscriptions](changed-checks.md) | Each change, and its verdict |
+| [Damage to every record](damaged-records.md) | 8,002 damages of the files of a node, with and without peers |

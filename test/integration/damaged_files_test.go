@@ -20,7 +20,7 @@ import (
 )
 
 // nodeFileKinds has a pattern for each kind of file that a stopped node has, with the number of offsets to damage. The
-// tests of internal/storage, its wal and internal/replication/witness damage every record.
+// tests of damaged_records_test.go damage every record.
 var nodeFileKinds = map[string]int{
 	"membership": 1, "membership.copy": 1, "notifications.end": 1, "LOCK": 1,
 	"wal/*.wal": 3, "wal/*.spare": 1, "wal/end": 1, "witness/*.wal": 3, "witness/*.spare": 1,
@@ -45,8 +45,8 @@ func newStockModel(t *testing.T, cluster *servertest.Cluster) *stockModel {
 	return &stockModel{t: t, cluster: cluster}
 }
 
-// write deletes, updates and inserts rows, and flushes them. That leaves the identifiers from version to version+9.
-func (m *stockModel) write() {
+// commit deletes, updates and inserts rows. That leaves the identifiers from version to version+9.
+func (m *stockModel) commit() {
 	m.version++
 	connection := m.cluster.Connect(1)
 	defer connection.Close(m.t.Context())
@@ -55,6 +55,11 @@ func (m *stockModel) write() {
 			INSERT INTO %[1]s SELECT id, 'stock %[2]d.' FROM generate_series(%[2]d, %[2]d + 9) id
 			ON CONFLICT (id) DO UPDATE SET note = excluded.note`, table, m.version))
 	}
+}
+
+// write commits, and flushes the rows.
+func (m *stockModel) write() {
+	m.commit()
 	time.Sleep(5 * time.Second)
 	for _, node := range m.cluster.ListNodes() {
 		testutil.RequireNoError(m.t, m.cluster.GetServer(node).Placement().Host.Engine.Flush())
@@ -63,6 +68,15 @@ func (m *stockModel) write() {
 
 // check compares the answers and the stored rows of each node with the model.
 func (m *stockModel) check(description string) {
+	m.checkAnswers(description)
+	for _, node := range m.cluster.ListNodes() {
+		if current, other := m.countStoredRows(node); current != 10*len(stockTables) || other > 0 {
+			m.t.Fatalf("%s: node %d stores %d current rows and %d others", description, node, current, other)
+		}
+	}
+}
+
+func (m *stockModel) checkAnswers(description string) {
 	for _, node := range m.cluster.ListNodes() {
 		connection := m.cluster.Connect(node)
 		for _, table := range stockTables {
@@ -73,9 +87,6 @@ func (m *stockModel) check(description string) {
 			}
 		}
 		testutil.RequireNoError(m.t, connection.Close(m.t.Context()))
-		if current, other := m.countStoredRows(node); current != 10*len(stockTables) || other > 0 {
-			m.t.Fatalf("%s: node %d stores %d current rows and %d others", description, node, current, other)
-		}
 	}
 }
 
@@ -96,21 +107,24 @@ func (m *stockModel) countStoredRows(node clusterid.NodeID) (currentCount, other
 	return currentCount, otherCount
 }
 
-// stopAndReadFiles writes, and stops node as an operator does.
+// stopAndReadFiles stops node as an operator does.
 func (m *stockModel) stopAndReadFiles(node clusterid.NodeID) disktest.Files {
-	m.write()
 	m.cluster.GetServer(node).Drain(m.t.Context())
 	disk := m.cluster.GetDisk(node) // Unlike the result of Kill, it keeps the files that were not synced.
 	m.cluster.Kill(node)
 	return disktest.ReadFiles(m.t, disk, servertest.DataDirectory)
 }
 
-// listDamagesOfKind damages the first and the last file that matches pattern.
-func listDamagesOfKind(files disktest.Files, pattern string) (descriptions []string, damages []disktest.Files) {
-	names := slices.DeleteFunc(files.ListPaths(), func(name string) bool {
+func listFilesOfKind(files disktest.Files, pattern string) []string {
+	return slices.DeleteFunc(files.ListPaths(), func(name string) bool {
 		isMatch, _ := path.Match(path.Join(servertest.DataDirectory, pattern), name)
 		return !isMatch
 	})
+}
+
+// listDamagesOfKind damages the first and the last file that matches pattern.
+func listDamagesOfKind(files disktest.Files, pattern string) (descriptions []string, damages []disktest.Files) {
+	names := listFilesOfKind(files, pattern)
 	if len(names) > 2 {
 		names = slices.Delete(names, 1, len(names)-1)
 	}
@@ -143,6 +157,7 @@ func checkDamagesWithPeers(t *testing.T, pattern string) {
 	cluster.Restart(2)
 	waitUntilVoterAgain(t, cluster, 2)
 	for i, damageCount := 0, 1; i < damageCount; i++ {
+		model.write()
 		descriptions, damages := listDamagesOfKind(model.stopAndReadFiles(2), pattern)
 		if i == 0 {
 			damageCount = len(damages)
@@ -152,14 +167,25 @@ func checkDamagesWithPeers(t *testing.T, pattern string) {
 		}
 		cluster.ReplaceDisk(2, damages[i%len(damages)].CreateDisk(t))
 		cluster.Restart(2)
-		waitUntilVoterAgain(t, cluster, 2)
-		model.scanStore(2)
-		waitUntilVoterAgain(t, cluster, 2)
-		model.write()
-		cluster.Restart(2)
-		waitUntilVoterAgain(t, cluster, 2)
-		model.check(descriptions[i%len(damages)])
+		model.checkRejoinedNode(descriptions[i%len(damages)], 2)
 	}
+}
+
+// checkRejoinedNode follows the start of node on a damaged disk. It writes, and restarts the node again.
+func (m *stockModel) checkRejoinedNode(description string, node clusterid.NodeID) {
+	defer func() {
+		if m.t.Failed() {
+			m.t.Log("the damage was", description)
+		}
+	}()
+	waitUntilVoterAgain(m.t, m.cluster, node)
+	m.scanStore(node)
+	waitUntilVoterAgain(m.t, m.cluster, node)
+	m.checkAnswers(description)
+	m.write()
+	m.cluster.Restart(node)
+	waitUntilVoterAgain(m.t, m.cluster, node)
+	m.check(description)
 }
 
 // scanStore reads every block, since only a read finds the damage of a table.
@@ -172,6 +198,35 @@ func (m *stockModel) scanStore(node clusterid.NodeID) {
 	time.Sleep(time.Second)
 }
 
+// checkOnlyCopy starts the only node on damaged. It reports whether the node stopped; otherwise it must have every row.
+func (m *stockModel) checkOnlyCopy(description string, damaged disktest.Files) (hasStopped bool) {
+	t, cluster := m.t, m.cluster
+	disk := damaged.CreateDisk(t)
+	before := readDataFiles(t, disk)
+	cluster.ReplaceDisk(1, disk)
+	cluster.Reboot(1)
+	time.Sleep(5 * time.Second)
+	select {
+	case <-cluster.GetServer(1).Done():
+		err := cluster.KillAndGetError(1)
+		if !strings.Contains(err.Error(), "only voter") {
+			t.Errorf("%s: the node stopped with %v, expected that it names its only voter", description, err)
+		}
+		// The damage of a table can lie in a block that the node reads only after its start.
+		if !strings.Contains(description, ".sst flipped") && !maps.Equal(readDataFiles(t, cluster.GetDisk(1)), before) {
+			t.Errorf("%s: the node changed its files", description)
+		}
+		return true
+	default:
+		m.check(description)
+		m.write()
+		cluster.Restart(1)
+		cluster.WaitUntilReady(1)
+		m.check(description)
+		return false
+	}
+}
+
 func TestOnlyCopyWithAnyDamagedFileKeepsItsRowsOrStopsUnchanged(t *testing.T) {
 	testutil.SkipIfShort(t, "it restarts a node hundreds of times")
 	t.Parallel()
@@ -181,31 +236,11 @@ func TestOnlyCopyWithAnyDamagedFileKeepsItsRowsOrStopsUnchanged(t *testing.T) {
 		model.write()
 		cluster.Restart(1)
 		cluster.WaitUntilReady(1)
+		model.write()
 		files, version := model.stopAndReadFiles(1), model.version
 		checkDamage := func(description string, damaged disktest.Files) {
-			disk := damaged.CreateDisk(t)
-			before := readDataFiles(t, disk)
-			cluster.ReplaceDisk(1, disk)
-			cluster.Reboot(1)
-			time.Sleep(5 * time.Second)
-			select {
-			case <-cluster.GetServer(1).Done():
-				err := cluster.KillAndGetError(1)
-				if !strings.Contains(err.Error(), "only voter") {
-					t.Errorf("%s: the node stopped with %v, expected that it names its only voter", description, err)
-				}
-				// The damage of a table can lie in a block that the node reads only after its start.
-				if !strings.Contains(description, ".sst flipped") && !maps.Equal(readDataFiles(t, cluster.GetDisk(1)), before) {
-					t.Errorf("%s: the node changed its files", description)
-				}
-			default:
-				model.version = version
-				model.check(description)
-				model.write()
-				cluster.Restart(1)
-				cluster.WaitUntilReady(1)
-				model.check(description)
-			}
+			model.version = version
+			model.checkOnlyCopy(description, damaged)
 		}
 		testedPaths := map[string]bool{}
 		for _, pattern := range slices.Sorted(maps.Keys(nodeFileKinds)) {
