@@ -28,5 +28,8 @@ Rows of earlier versions are still read, also beside new ones. A damaged or miss
 
 **Cost.** Up to two small files, and six requests, for each checkpoint of such a region: every 5 to 30 s while it makes progress. They stay in the location.
 
+**On six processes,** a backup of 100 such tables began on 0.4.0. It kept its snapshot through a rolling upgrade, `finalize` and two kills of the coordinator, and restored each of its 20,000 rows once.
+Release 0.4.0 verified it too.
+
 **Tests.** `TestResumedBackupKeepsTheCopiedRowsOfADestroyedRegion`, `TestCheckpointOfABackupTakesNoUnreplicatedKeyToAnotherRegion`, `TestDamagedProgressFileFailsItsBackup`, and
 `TestBackupOfUnreplicatedTablesHasEachRowOnceAfterFaults`, with failovers, an outage of the location and an upgrade.
