@@ -16,4 +16,10 @@
 
 The timer that ends a session whose lease has expired has no boundary: without it, two sessions could hold one lock.
 
-**Tests.** `TestPanicOfAGrantFailsOnlyItsStatement` and `TestPanicOfAFollowerFailsItsListeners`. The other three rows have no test.
+**Tests,** by row:
+
+1. `TestPanicOfAWatcherFailsItsWorker` and `TestPanicWhileReceivingFailsOnlyItsSubscription`
+2. `TestPanicOfASenderEndsOnlyItsStream` and `TestPanicOfACursorFailsItsStreamAtItsPosition`
+3. `TestPanicOfAGrantFailsOnlyItsStatement` and `TestPanicOfARequestToAPeerIsItsError`
+4. `TestPanicOfAFollowerFailsItsListeners` and `TestPanicOfAPollGivesAnEmptyReply`
+5. `TestPanicInEachPartOfAJobFailsOnlyThatJob`, for the function that starts both

@@ -20,8 +20,9 @@ Fault runs and the audit search the logs of real processes for it.
 - A boundary around a whole read under the replica's mutex. A locking read changes the lock table halfway through.
 - Refusing a read as `NotLeader` after a panic. Every replica would run it, and the client would see `58R01` after its timeout.
 
-**Not covered.** Goroutines that only move bytes for a backup, a subscription, a slot, a session lock or a notification, and a restore from a client's stream.
+Helper goroutines [got their boundaries later](../bugs/goroutines-without-boundary.md).
 
 **Cost.** Three deferred calls in a read.
 
 **Tests.** `TestPanicInAReadFailsOnlyItsRequest`, `TestReadThatHasPanickedIsNotSentToAnotherReplica`, `TestPeriodicTaskIsRepeatedAfterAPanic`, `TestPanicInAReplicaStepEndsTheProcess`.
+`go test -run Panic ./internal/...` also covers a fetch, a check of earlier reads, a join, the search for jobs, a sample, `ANALYZE` for a peer and the removal of temporary tables.

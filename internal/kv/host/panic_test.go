@@ -101,3 +101,14 @@ func TestPanickingPredicateMatches(t *testing.T) {
 		t.Error("the row does not match, so its change would be missed")
 	}
 }
+
+func TestPanicInAJoinLeavesItsKeysToTheGateway(t *testing.T) {
+	invariant.AllowPanics(t)
+	h := &Host{Config: Config{Logger: slog.New(slog.DiscardHandler)}}
+	initialCount := invariant.CountRecoveredPanics()
+	// The host has no DeriveKey.
+	keys := new(joinCall).deriveKeys(h, new(protocol.ReadRequest), []protocol.Page{{Pairs: []kv.Pair{{Key: testKey}}}})
+	if count := invariant.CountRecoveredPanics() - initialCount; keys != nil || count != 1 {
+		t.Errorf("got the keys %q and %d counted panics, expected none and one", keys, count)
+	}
+}

@@ -18,3 +18,12 @@ func TestPanicOfAGrantFailsOnlyItsStatement(t *testing.T) {
 		t.Errorf("the grant returned %v, expected XX000", err)
 	}
 }
+
+func TestPanicOfARequestToAPeerIsItsError(t *testing.T) {
+	invariant.AllowPanics(t)
+	// The encoding of a nil request panics.
+	manager := NewManager(t.Context(), Config{Logger: slog.New(slog.DiscardHandler)})
+	if err := manager.callNode(t.Context(), 2, 0, nil, nil); pgerror.GetCode(err) != pgerrcode.InternalError {
+		t.Errorf("the request returned %v, expected XX000", err)
+	}
+}

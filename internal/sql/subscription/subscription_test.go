@@ -34,13 +34,15 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, options servertest.Options, test func(*fixture)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, cluster: servertest.Start(t, options)}
-		f.publisher = f.cluster.Connect(1)
-		f.execute(f.publisher, "CREATE DATABASE subscriber", "CREATE PUBLICATION p FOR ALL TABLES")
-		f.subscriber = f.connectToSubscriber(1)
-		test(f)
-	})
+	synctest.Test(t, func(t *testing.T) { test(startFixture(t, options)) })
+}
+
+func startFixture(t *testing.T, options servertest.Options) *fixture {
+	f := &fixture{T: t, cluster: servertest.Start(t, options)}
+	f.publisher = f.cluster.Connect(1)
+	f.execute(f.publisher, "CREATE DATABASE subscriber", "CREATE PUBLICATION p FOR ALL TABLES")
+	f.subscriber = f.connectToSubscriber(1)
+	return f
 }
 
 func (f *fixture) connectToSubscriber(node clusterid.NodeID) *pgx.Conn {
