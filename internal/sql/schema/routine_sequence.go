@@ -108,7 +108,9 @@ func (s *sequenceSearch) visitTokens(tokens []parse.Token) (callees []OID) {
 
 // listNewRowAssignments yields the column and the statement of each NEW.column := value and INTO NEW.column in a PL/pgSQL body.
 func listNewRowAssignments(tokens []parse.Token) iter.Seq2[string, []parse.Token] {
-	precedesStatement := func(t parse.Token) bool { return slices.ContainsFunc([]string{";", "begin", "then", "else", "loop"}, t.Is) }
+	precedesStatement := func(t parse.Token) bool {
+		return slices.ContainsFunc([]string{";", "begin", "then", "else", "loop"}, t.Is)
+	}
 	return func(yield func(string, []parse.Token) bool) {
 		start := 0
 		for i := 1; i+3 < len(tokens); i++ {
