@@ -585,7 +585,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Keys of unreplicated rows left their region](unreplicated-keys-leave-region.md) | Checkpoints are encrypted; range boundaries remain |
 | [Helper goroutines had no panic boundary](goroutines-without-boundary.md) | A panic fails their subscription, slot, lock, listeners or restore |
 | [The clock check doubled `unavailable_timeout`](suspension-check-doubles-timeout.md) | It waits within the deadline of its statement |
-| [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | A backup's checkpoints are not encrypted |
 | [Rows expired while a dump loaded](rows-expire-while-dump-loads.md) | Expiry awaits the dump's foreign keys and triggers |
 | [`COPY` split a value at a stray carriage return](copy-splits-value-at-carriage-return.md) | One column cannot mix a lone CR with newlines |
 | [A dump had objects before those that they need](dump-lacks-dependencies.md) | `pg_depend` has the rows of partitions' triggers, domains, routines and partition keys |
