@@ -76,6 +76,9 @@ type fillSession struct {
 	user      schema.OID
 }
 
+// Unwrap lets a user-defined function find its executor.
+func (f *fillSession) Unwrap() builtin.Session { return f.Session }
+
 // NextSequenceValue implements builtin.Session.
 func (f *fillSession) NextSequenceValue(ctx context.Context, oid schema.OID) (int64, error) {
 	sequence := f.catalog.GetTable(oid)
