@@ -167,8 +167,19 @@ func (d *Destination) wait(ctx context.Context, ticket *Ticket, key []byte) (*re
 	err := ticket.waitForDecision(ctx, w)
 	if err != nil {
 		ticket.CancelReservations()
+		if ctx.Err() != nil {
+			d.cancelWaiter(w)
+		}
 	}
 	return &w.reservation, err
+}
+
+// cancelWaiter keeps w, whose statement has ended, from having a part of the window for maxReservationTime.
+func (d *Destination) cancelWaiter(w *waiter) {
+	d.mutex.Lock()
+	d.queue.remove(w)
+	d.mutex.Unlock()
+	d.cancelReservation(&w.reservation)
 }
 
 func (t *Ticket) waitForDecision(ctx context.Context, w *waiter) error {

@@ -1,6 +1,8 @@
 package admission_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,5 +105,33 @@ func TestAdmittedTransactionFillsTheWindowBeforeItsCall(t *testing.T) {
 		expectWait("until a transaction ends without a call", 10*time.Millisecond, 10*time.Millisecond, false)
 		expectWait("beyond the window", 400*time.Millisecond, 450*time.Millisecond, true)
 		expectWait("until idle transactions stop counting", time.Millisecond, 150*time.Millisecond, false)
+	})
+}
+
+func TestCancelledWaitersTakeNoPartOfTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := admissiontest.StartGateway(t, 0)
+		admit := func(timeout time.Duration) (*admission.Ticket, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			ticket, _ := gateway.Admit(ctx, admission.Write)
+			return &ticket, ticket.WaitToSkipLocks(ctx, 2)
+		}
+		var last *admission.Ticket
+		for range 48 {
+			last, _ = admit(time.Second)
+		}
+		for range 3 {
+			if _, err := admit(time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("a waiter beyond the window ended with %v", err)
+			}
+		}
+		if count := gateway.CountWaiters(); count != 0 {
+			t.Errorf("%d cancelled waiters are still queued", count)
+		}
+		last.CancelReservations()
+		if _, err := admit(time.Millisecond); err != nil {
+			t.Errorf("with room in the window: %v", err)
+		}
 	})
 }

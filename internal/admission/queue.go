@@ -2,6 +2,7 @@ package admission
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/eventloop"
@@ -173,6 +174,16 @@ func (q *fairQueue) popOldest(class Class) *waiter {
 	oldest := q.waiters[class][0]
 	q.waiters[class] = q.waiters[class][1:]
 	return q.uncount(oldest)
+}
+
+// remove does nothing if cancelled has already been admitted or refused.
+func (q *fairQueue) remove(cancelled *waiter) {
+	for class, waiters := range q.waiters {
+		if index := slices.Index(waiters, cancelled); index >= 0 {
+			q.waiters[class] = slices.Delete(waiters, index, index+1)
+			q.uncount(cancelled)
+		}
+	}
 }
 
 func (q *fairQueue) uncount(removed *waiter) *waiter {
