@@ -47,3 +47,28 @@ func TestS31BulkDeletionConflictsOnlyOnItsOwnRows(t *testing.T) {
 		}
 	})
 }
+
+func TestS31BulkWaiterDoesNotBlockTheCommitOfItsHolder(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		const load = "INSERT INTO events SELECT i, repeat('x', 2000) FROM generate_series($1::int, $1 + 2500) i"
+		holder, waiter := cluster.Connect(localNode), cluster.Connect(localNode)
+		servertest.Execute(t, holder, `CREATE TABLE events (id int PRIMARY KEY, payload text);
+			CREATE TABLE loads (id int PRIMARY KEY, name text); INSERT INTO loads VALUES (1, ''), (2, '')`)
+		servertest.Execute(t, holder, "BEGIN; UPDATE loads SET name = 'a' WHERE id = 2")
+		servertest.Execute(t, holder, load, 0)
+		servertest.Execute(t, waiter, "BEGIN")
+		servertest.Execute(t, waiter, load, 10000)
+		result := make(chan error, 1)
+		go func() {
+			_, err := waiter.Exec(t.Context(), "UPDATE loads SET name = name || 'b' WHERE id IN (1, 2); COMMIT")
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		expectSQLState(t, cluster.Connect(localNode), "the row before the awaited one", "SELECT FROM loads WHERE id = 1 FOR UPDATE NOWAIT", "55P03")
+		servertest.Execute(t, holder, "COMMIT")
+		if err := <-result; err != nil {
+			t.Fatalf("the waiter failed: %v", err)
+		}
+		servertest.WaitUntilTrue(t, holder, 0, "SELECT array_agg(name ORDER BY id) = '{b,ab}' FROM loads")
+	})
+}

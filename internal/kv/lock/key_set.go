@@ -33,7 +33,8 @@ func (s *keySet) hasPrefixOf(key []byte) bool {
 }
 
 // AcquireParts locks parts, which are points or results of kvkey.PrefixSpan. The keys between them stay free for
-// requests for single rows, unless the locks of owner already take over maxBytes.
+// requests for single rows, unless the locks of owner already take over maxBytes. Like Acquire, it locks only the
+// parts before a conflicting row: a cover of that row would block the bulk commit of its holder.
 func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode, maxBytes int) *Conflict {
 	if owner.keySets == nil {
 		owner.keySets = map[Mode]*keySet{}
@@ -44,6 +45,10 @@ func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode, maxByt
 	within := scope{keys: owner.keySets[mode]}
 	if len(within.keys.hashes) >= maxKeySetSize || owner.CountBytes() > maxBytes {
 		within.keys = nil
+	}
+	var rowConflict *Conflict
+	if within.keys != nil {
+		parts, rowConflict = t.cutAtRowConflict(owner, parts, mode)
 	}
 	var cover kvkey.Cover
 	for _, part := range parts {
@@ -57,16 +62,23 @@ func (t *Table) AcquireParts(owner *Owner, parts []kvkey.Span, mode Mode, maxByt
 		}
 	}
 	for i := 0; within.keys != nil && i < len(parts); i++ {
-		for row := range t.listRows(parts[i]) {
-			if conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode); conflict != nil {
-				return conflict
-			}
-		}
 		previousCount := len(within.keys.hashes)
 		within.keys.addPrefix(parts[i].Start)
 		t.addBytes(owner, keyHashBytes*(len(within.keys.hashes)-previousCount))
 	}
-	return nil
+	return rowConflict
+}
+
+// cutAtRowConflict returns the parts before the first that has a conflicting row, and that conflict, if any.
+func (t *Table) cutAtRowConflict(owner *Owner, parts []kvkey.Span, mode Mode) ([]kvkey.Span, *Conflict) {
+	for i, part := range parts {
+		for row := range t.listRows(part) {
+			if conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode); conflict != nil {
+				return parts[:i], conflict
+			}
+		}
+	}
+	return parts, nil
 }
 
 func (t *Table) acquireCover(owner *Owner, span kvkey.Span, mode Mode, within *scope) *Conflict {
