@@ -103,6 +103,8 @@ type ReadRequest struct {
 	LockShared bool
 	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kvkey.CoverKeys(Keys).
 	LockSpans bool
+	// AllowsMove accompanies the LockSpans of a transaction that is not bulk. A range move neither awaits nor delays it.
+	AllowsMove bool `version:"6"`
 	// IsSparse restricts LockSpans to Keys and to the whole spans of Cursors, which are results of kvkey.PrefixSpan (S31).
 	IsSparse bool
 	// Predicate restricts the locks of Cursors to the rows that match it (S30). The pages have the other rows too.
@@ -183,17 +185,22 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.ExpectsWait)
 	codec.Bool(c, &r.VerifiesLocks)
 	selectsKeys := r.SelectsKeys()
-	if c.HasTrailer(r.Deviation != DeviationRequest{} || selectsKeys) {
+	if c.HasTrailer(r.Deviation != DeviationRequest{} || selectsKeys || r.AllowsMove) {
 		codeColumns(c, &r.Deviation.Columns)
 		codec.Int(c, &r.Deviation.Since)
 	} else if c.Decoding() {
 		r.Deviation = DeviationRequest{}
 	}
-	if c.HasTrailer(selectsKeys) {
+	if c.HasTrailer(selectsKeys || r.AllowsMove) {
 		codec.Int(c, &r.LockLimit)
 		codec.Bool(c, &r.ProbesLocks)
 	} else if c.Decoding() {
 		r.LockLimit, r.ProbesLocks = 0, false
+	}
+	if c.HasTrailer(r.AllowsMove) {
+		codec.Bool(c, &r.AllowsMove)
+	} else if c.Decoding() {
+		r.AllowsMove = false
 	}
 }
 

@@ -63,7 +63,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	if request.VerifiesLocks {
 		return ReadResult{Response: s.verifyLocks(request, precedence, now)}
 	}
-	if request.LockSpans && !s.tryAdmitBulkRead(request, now) {
+	if request.LockSpans && !request.AllowsMove && !s.tryAdmitBulkRead(request, now) {
 		return refuseRead(protocol.Throttled)
 	}
 	r.evaluate(&probe)

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kvkey"
@@ -50,6 +51,7 @@ func (t *transaction) addReadLocks(c *readCall) {
 		read.Columns = kvrow.AllColumns
 	} else {
 		read.LockSpans = lock == kv.SpanUpdateLock
+		read.AllowsMove = read.LockSpans && !t.isBulk() && t.gateway.host.GetTopology().IsVersionActive(clusterversion.Version6)
 	}
 }
 
