@@ -122,8 +122,8 @@ func skipRows(r *result, count int64) (completion, error) {
 func (s *Session) runClose(st *step, node *pg_query.ClosePortalStmt) (completion, error) {
 	s.txn.Request.IsIrreversible = true
 	stored, _ := s.txn.Cursors.Find(node.Portalname)
-	if s.txn.Cursors.Close(node.Portalname); stored != nil {
-		return newCompletion("CLOSE CURSOR"), nil
+	if err := s.txn.Cursors.Close(node.Portalname); err != nil || stored != nil {
+		return newCompletion("CLOSE CURSOR"), err
 	} else if node.Portalname == "" {
 		s.portals.closeMatching(func(p *portal) bool { return p != st.portal })
 		return newCompletion("CLOSE CURSOR ALL"), nil

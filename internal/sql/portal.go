@@ -184,8 +184,8 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 // ClosePortal drops the portal name, if it exists.
 func (s *Session) ClosePortal(name string) {
 	if s.portals.closeNamed(name); s.hasRoutineCursor(name) {
-		s.txn.Cursors.Close(name)
-		s.replay.reset(true) // A replay would leave it open.
+		_ = s.txn.Cursors.Close(name) // The commit repeats the error.
+		s.replay.reset(true)          // A replay would leave it open.
 	}
 }
 

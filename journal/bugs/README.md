@@ -593,7 +593,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Rows expired while a dump loaded](rows-expire-while-dump-loads.md) | Expiry awaits the dump's foreign keys and triggers |
 | [`COPY` split a value at a stray carriage return](copy-splits-value-at-carriage-return.md) | One column cannot mix a lone CR with newlines |
 | [A dump had objects before those that they need](dump-lacks-dependencies.md) | `pg_depend` has the rows of partitions' triggers, domains, routines and partition keys |
-| [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Open |
+| [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Such a cursor is refused; sets remain open |
 | [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |
 | [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | Its checkpoints are files in its location |

@@ -40,7 +40,7 @@ A model compared each with the current docs. "Run" marks those that it also ran 
 | 33 | Notifications of different nodes have no order | Run | Design: one order needs a global commit for each. None was lost or repeated |
 | 34 | Prepared `'now'` and `regtype` literals | Run | `'now'` is as in PostgreSQL, which also resolves a name again after an invalidation |
 | 35 | Three settings have no effect within a routine | | A longer wait, or no default |
-| 36 | `OPEN` and set-returning functions run to their end | Run | **Bug, [open](../bugs/unfetched-rows-have-side-effects.md)** if the query has side effects. The rest changes no result |
+| 36 | `OPEN` and set-returning functions run to their end | Run | **Bug, [fixed in part](../bugs/unfetched-rows-have-side-effects.md)** if the query has side effects. The rest changes no result |
 | 37 | Moves by `region_from` fire no trigger; deferred triggers come first | Run | A move has no counterpart. The order accepts a commit whose keys hold |
 | 38 | No notice for stop words | Run | Same results |
 | 39 | Feeds send net changes | Run | **Bug, fixed**: each operation is sent. Escrow updates of a row still merge |

@@ -7,14 +7,13 @@ import (
 	"testing/synctest"
 
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/testutil"
 )
 
 // PostgreSQL claims one job in each case.
 func TestUnfetchedRowOfARoutineStillGivesItsSideEffects(t *testing.T) {
 	for name, statement := range map[string]string{
-		"cursor": `DO $$ DECLARE claims CURSOR FOR SELECT claim(id) FROM generate_series(1, 5) id; first int;
-			BEGIN OPEN claims; FETCH claims INTO first; END $$`,
+		"cursor of a procedure that commits": `DO $$ DECLARE claims CURSOR FOR SELECT claim(id) FROM generate_series(1, 5) id; first int;
+			BEGIN OPEN claims; FETCH claims INTO first; COMMIT; END $$`,
 		"set": "SELECT claim_each() LIMIT 1",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -24,9 +23,7 @@ func TestUnfetchedRowOfARoutineStillGivesItsSideEffects(t *testing.T) {
 					CREATE FUNCTION claim(id int) RETURNS int LANGUAGE sql AS 'INSERT INTO claimed VALUES (id) RETURNING id';
 					CREATE FUNCTION claim_each() RETURNS SETOF int LANGUAGE sql AS 'SELECT claim(id) FROM generate_series(1, 5) id'`)
 				servertest.Execute(t, connection, statement)
-				var rowCount int
-				testutil.RequireNoError(t, connection.QueryRow(t.Context(), "SELECT count(*) FROM claimed").Scan(&rowCount))
-				if rowCount != 5 {
+				if rowCount := servertest.QueryValue[int](t, connection, "SELECT count(*) FROM claimed"); rowCount != 5 {
 					t.Errorf("%d jobs were claimed, expected the false 5; %s", rowCount, removalHint)
 				}
 			})

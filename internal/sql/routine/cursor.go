@@ -4,6 +4,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plpgsql"
 	"regionsql/internal/sql/sqltxn"
@@ -42,17 +43,43 @@ func (a *activation) openCursor(open *plpgsql.Open, belongsToLoop bool) {
 		a.variables[parameter.Index].declare(a.getDeclaredType(parameter))
 		a.assign(plpgsql.Reference{Variable: parameter}, value, t)
 	}
-	store := a.newRowStore()
-	rows := &sqltxn.StoredRows{
-		RowType: requireRows(a.runSource(&open.Source, store.addRow)), IsForwardOnly: open.IsForwardOnly, BelongsToLoop: belongsToLoop,
-	}
+	rows := a.storeRows(&open.Source)
+	rows.IsForwardOnly, rows.BelongsToLoop = open.IsForwardOnly, belongsToLoop
 	for _, field := range rows.RowType.Record.Fields {
 		rows.Columns = append(rows.Columns, exec.Column{Name: field.Name, Type: field.Type})
 	}
-	if rows.Rows = store.rows; v.value.Text() == "" {
+	if v.value.Text() == "" {
 		v.value = types.NewString(cursors.GenerateName())
 	}
 	pgerror.Raise(cursors.Open(v.value.Text(), rows))
+}
+
+// storeRows returns the result of source, and the last row whose computation wrote.
+func (a *activation) storeRows(source *plpgsql.RowSource) *sqltxn.StoredRows {
+	if !a.executor.Call.IsReadOnly {
+		pgerror.Raise(a.executor.Context.FlushWrites()) // The outer statement's writes are not those of the query.
+	}
+	store, rows, knownWrites := a.newRowStore(), new(sqltxn.StoredRows), a.markWrites()
+	detectWrites := func() {
+		if writes := a.markWrites(); writes != knownWrites {
+			knownWrites, rows.LastWritePosition = writes, int64(len(store.rows))+1
+		}
+	}
+	rows.RowType = requireRows(a.runSource(source, func(row []types.Value, rowType types.Type) bool {
+		detectWrites()
+		return store.addRow(row, rowType)
+	}))
+	detectWrites()
+	rows.Rows = store.rows
+	return rows
+}
+
+// markWrites returns a value that changes when a nested statement writes.
+func (a *activation) markWrites() kv.Savepoint {
+	if x := a.executor; x.Txn.HasSnapshot() && !x.Call.IsReadOnly {
+		return x.Context.Txn.Savepoint()
+	}
+	return 0
 }
 
 func (a *activation) findCursor(declared *plpgsql.Variable) (name string, rows *sqltxn.StoredRows) {
@@ -65,7 +92,7 @@ func (a *activation) findCursor(declared *plpgsql.Variable) (name string, rows *
 
 func (a *activation) closeCursor(declared *plpgsql.Variable) {
 	name, _ := a.findCursor(declared)
-	a.executor.Txn.Cursors.Close(name)
+	pgerror.Raise(a.executor.Txn.Cursors.Close(name))
 }
 
 func (a *activation) runFetch(fetch *plpgsql.Fetch) {

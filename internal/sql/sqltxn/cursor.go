@@ -25,6 +25,9 @@ type StoredRows struct {
 	IsForwardOnly bool
 	// BelongsToLoop makes the cursor outlast the transactions that its procedure ends.
 	BelongsToLoop bool
+	// LastWritePosition is the position that a cursor must reach before PostgreSQL, which computes rows on demand, has made
+	// all writes of the query. It is 0 if there were none.
+	LastWritePosition int64
 }
 
 // StoredCursors holds the cursors that routines have opened. They close with the transaction. A copy is a snapshot.
@@ -40,6 +43,8 @@ type storedCursor struct {
 	name string
 	// position is the number of the current row. It is 0 before the first row, and len(Rows)+1 after the last.
 	position int64
+	// hasEarlyWrites is set until position has reached LastWritePosition.
+	hasEarlyWrites bool
 }
 
 func (s *StoredCursors) findIndex(name string) int {
@@ -65,7 +70,7 @@ func (s *StoredCursors) Open(name string, rows *StoredRows) error {
 	if len(s.open) == maxStoredCursors {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded, "routines may keep at most %d cursors open", maxStoredCursors)
 	}
-	s.open = append(slices.Clip(s.open), storedCursor{StoredRows: rows, name: strings.Clone(name)})
+	s.open = append(slices.Clip(s.open), storedCursor{StoredRows: rows, name: strings.Clone(name), hasEarlyWrites: rows.LastWritePosition > 0})
 	return nil
 }
 
@@ -73,9 +78,29 @@ func (s *StoredCursors) closeMatching(matches func(storedCursor) bool) {
 	s.open = slices.DeleteFunc(slices.Clone(s.open), matches)
 }
 
-// Close removes the cursor name, or all if that is empty.
-func (s *StoredCursors) Close(name string) {
-	s.closeMatching(func(c storedCursor) bool { return name == "" || c.name == name })
+// checkNoEarlyWrites returns 0A000 if a matching cursor has made writes that PostgreSQL would not have made.
+func (s *StoredCursors) checkNoEarlyWrites(matches func(storedCursor) bool) error {
+	for _, c := range s.open {
+		if c.hasEarlyWrites && matches(c) {
+			return pgerror.Unsupported(`ending cursor "%s" of a routine before the rows for which its query writes are fetched`, c.name)
+		}
+	}
+	return nil
+}
+
+// checkCommit skips the cursors of loops, since a commit runs those to their end in PostgreSQL too.
+func (s *StoredCursors) checkCommit() error {
+	return s.checkNoEarlyWrites(func(c storedCursor) bool { return !c.BelongsToLoop })
+}
+
+// Close removes the cursor name, or all if that is empty. After an error they stay open, so the commit fails too.
+func (s *StoredCursors) Close(name string) error {
+	matches := func(c storedCursor) bool { return name == "" || c.name == name }
+	err := s.checkNoEarlyWrites(matches)
+	if err == nil {
+		s.closeMatching(matches)
+	}
+	return err
 }
 
 // keepOnly closes the cursors that earlier lacks. As in PostgreSQL, a rollback does not undo FETCH or CLOSE.
@@ -86,9 +111,12 @@ func (s StoredCursors) keepOnly(earlier StoredCursors) StoredCursors {
 	return s
 }
 
-// ListLoopCursors returns the cursors that have BelongsToLoop.
+// ListLoopCursors returns the cursors that have BelongsToLoop, for the next transaction.
 func (s StoredCursors) ListLoopCursors() StoredCursors {
 	s.closeMatching(func(c storedCursor) bool { return !c.BelongsToLoop })
+	for i := range s.open {
+		s.open[i].hasEarlyWrites = false
+	}
 	return s
 }
 
@@ -115,7 +143,7 @@ func (s *StoredCursors) Fetch(name string, direction pg_query.FetchDirection, co
 	}
 	target = min(max(target, 0), end)
 	s.open = slices.Clone(s.open)
-	s.open[index].position = target
+	s.open[index].position, s.open[index].hasEarlyWrites = target, c.hasEarlyWrites && target < c.LastWritePosition
 	first, last := target, target
 	if returnsPassedRows && target > c.position {
 		first = c.position + 1

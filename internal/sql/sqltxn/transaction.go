@@ -295,6 +295,9 @@ func (t *Transaction) commitWrites(ctx context.Context) error {
 	if txn == nil {
 		return t.Locks.CheckBeforeCommit(ctx, nil, kv.StatementOptions{})
 	}
+	if err := t.Cursors.checkCommit(); err != nil {
+		return err
+	}
 	if err := t.Sequences.CheckAssignmentsRepeated(); err != nil {
 		return err
 	}
