@@ -25,6 +25,10 @@ for argument; do
     { echo "$name FAILED with status $?: $(tail -2 "$directory/progress.txt")" && status=1; }
   cat "$directory/progress.txt" >&2
   echo "$name ended at $SECONDS s" >&2
+  # A node that the scenario has restarted inherits the driver's cores.
+  for pid in $(jq '.nodes[].pid' "$cluster"); do
+    taskset -apc "$server_cores" "$pid" >/dev/null || true
+  done
   jq -r --arg name "$argument" '
     def get_slow_percentage: 100 * (.slow_count + .failure_count) / .count;
     (.violations[]? | "VIOLATION \(tojson)"),
