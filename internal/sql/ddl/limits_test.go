@@ -60,8 +60,8 @@ func TestStatementIsCanceledAmongItsChecks(t *testing.T) {
 		canceledCount, err := createTable("10ms")
 		testutil.ExpectError(t, err, pgerrcode.QueryCanceled)
 		t.Logf("the statement made %d allocations, and %d when it was canceled", fullCount, canceledCount)
-		if canceledCount > fullCount/10 {
-			t.Error("expected at most a tenth")
+		if canceledCount > fullCount/100 {
+			t.Error("expected at most 1% of the allocations after the cancellation")
 		}
 	})
 }
