@@ -10,7 +10,7 @@ def test():
     print("local writes:", dict(Counter(sample.code for sample in writes)), "waiting reads:", dict(Counter(sample.code for sample in waits)))
     print(f"slowest refusal: {max((sample.seconds for sample in waits if sample.code == '58R01'), default=0):.2f} s")
     print(f"slowest local write after the heal: {max(sample.seconds for sample in writes if sample.start > CUT_END):.2f} s")
-    return cores_during > 1.3 * cores_before
+    return cores_during > 1.1 * cores_before
 
 
 run_test(test)

@@ -4,8 +4,6 @@
 CONTROL=1 restarts only two of the three.
 """
 
-# Depends on timing.
-
 import os
 import signal
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Depends on timing.
 """A sale by full checkouts at four times its capacity should keep 80% of that, with refusals within 500 ms at p99."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Depends on timing.
 """1,600 workers dequeue with plain FOR UPDATE, and should keep 80% of the rate of 16. CONTROL=1 uses 16 twice."""
 import sys
 sys.dont_write_bytecode = True
