@@ -52,3 +52,4 @@
 | [The sale at full size](sale-at-full-size.md) | 50,000 full checkouts a second on separate machines, while a zone loses power |
 | [Checks that changed with the fixes of overload, locks and subscriptions](changed-checks.md) | Each change, and its verdict |
 | [Damage to every record](damaged-records.md) | 8,002 damages of the files of a node, with and without peers |
+| [Checks that could not fail in 0.4.0](weakened-checks.md) | The result of 33 actions, and which known-issue scripts can fail |
