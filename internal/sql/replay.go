@@ -91,6 +91,11 @@ func (l *replayLog) isRepeatingStep() bool {
 	return l.separators != nil && l.repeatedCount < len(l.steps)
 }
 
+// isAtFirstStep reports whether no step before the running one has used data.
+func (l *replayLog) isAtFirstStep() bool {
+	return !l.isBroken && (len(l.steps) == 0 || l.isRepeatingStep() && l.repeatedCount == 0)
+}
+
 // finishRepeatedStep follows the success of the next recorded step in a replay.
 func (l *replayLog) finishRepeatedStep() {
 	// The output may have another length now, and a later step may need another replay.

@@ -171,6 +171,7 @@ func (s *Session) trySchemaChange(st *step, node *pg_query.Node) (completion, er
 	change, err := s.executeWithTriggers(&ddl.Request{
 		Context: s.execution, Environment: environment, Statement: node, SkipsBodyChecks: s.settings.GetText("check_function_bodies") == "off",
 		IsImplicit: s.txn.Request.IsSingleStatement, ParameterTypes: st.prepared.parameterTypes, RunQuery: s.newQueryRunner(st),
+		CanDiscardTxn:             s.canDiscardTxn(st),
 		DescribeSession:           s.describeSession,
 		ReserveTemporaryNamespace: s.reserveTemporaryNamespace,
 		CheckSetting: func(name, value string) error {
@@ -196,6 +197,11 @@ func (s *Session) trySchemaChange(st *step, node *pg_query.Node) (completion, er
 	return completion{command: change.Tag, rowCount: NoRowCount, storedRowCount: change.RowCount, unfinished: change.Unfinished}, nil
 }
 
+// canDiscardTxn implements ddl.Request.CanDiscardTxn. The step of a routine's statement does not have isRunning.
+func (s *Session) canDiscardTxn(st *step) bool {
+	return st.isRunning && s.txn.GetPhase() == sqltxn.Implicit && s.replay.isAtFirstStep() && s.txn.Locks.CountTransactionLocks() == 0
+}
+
 // newQueryRunner returns the ddl.Request.RunQuery of st.
 func (s *Session) newQueryRunner(st *step) func(*exec.Statement, func([]types.Value) error) error {
 	return func(query *exec.Statement, visit func([]types.Value) error) error {
@@ -211,7 +217,7 @@ func (s *Session) executeWithTriggers(request *ddl.Request) (change *ddl.Result,
 	} else if len(tables) == 0 {
 		return s.executeChange(request)
 	}
-	request.IsImplicit = false // It must not commit by itself.
+	request.IsImplicit, request.CanDiscardTxn = false, false // It must not commit or roll back by itself.
 	err = s.executor.RunWithTruncateTriggers(tables, func() (err error) {
 		request.Environment = s.executor.NewEnvironment(request.Environment.Source)
 		change, err = s.executeChange(request)

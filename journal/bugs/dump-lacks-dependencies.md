@@ -15,6 +15,5 @@
 
 **Tests.** `dump_order.sql` and `sequence_dependencies.sql` in `internal/sql/ddl/testdata/portable`, whose output is PostgreSQL's.
 
-**Open.** `pg_restore --jobs` sends an index and its `REPLICA IDENTITY` as one query, which [gets `55006`](../../test/knownissues/parallel_restore_test.go) beside an online build on that table.
-Only a statement that is alone in its transaction can wait for one. No fix was tried.
-Also, `CREATE PROCEDURE` with an unquoted `UPDATE` of a published table without a replica identity fails at once. PostgreSQL accepts it.
+**A second tester** found that a parallel restore still set the mode of a sub-partition's trigger too early: `pg_dump` omits the trigger in between, and the dependencies on it.
+A dump now sees a dependency on every ancestor (`TestDumpOrdersAPartitionsTriggerAfterAllAncestors`). [Two false errors](false-errors-of-replica-identities.md) were fixed too.

@@ -69,6 +69,7 @@ func (s *statement) editCatalog() {
 	s.propagateToPartitions()
 	s.propagateTypeChanges()
 	s.revalidateAfterTypeChanges()
+	s.removeReachedDependentCounts()
 	s.checkNoChangeInProgress()
 	s.checkStoredResults()
 	s.recordFormerOverloads()
@@ -133,11 +134,11 @@ func (c *Command) commitEdits(ctx context.Context, edit func(kv.Txn) *statement)
 	})
 }
 
-// NeedsClientTransaction reports whether the statement is waiting to run a query, which only its session can do. Instead of
-// calling Run, the session then rolls back, calls WaitForRetry and repeats the statement.
+// NeedsClientTransaction reports whether the statement is waiting to run a query, or before further statements. Only its
+// session can run those. Instead of calling Run, the session then rolls back, calls WaitForRetry and repeats the statement.
 func (c *Command) NeedsClientTransaction() bool {
 	node := c.request.Statement
-	return c.staged == nil && (node.GetRefreshMatViewStmt() != nil || node.GetCreateTableAsStmt() != nil)
+	return c.staged == nil && (!c.request.IsImplicit || node.GetRefreshMatViewStmt() != nil || node.GetCreateTableAsStmt() != nil)
 }
 
 // WaitForRetry precedes each repetition of a statement that has waited since waitStart.

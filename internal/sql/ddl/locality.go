@@ -132,6 +132,21 @@ func (b *tableBuilder) checkAwaitedDependents() {
 	}
 }
 
+// removeReachedDependentCounts removes ttl_awaited_dependents from each table that has them all, so that they can be dropped
+// again. A table with a schema.Change waits for the statement that publishes it.
+func (s *statement) removeReachedDependentCounts() {
+	if !slices.ContainsFunc(s.editor.ListChanged(), func(oid schema.OID) bool { return s.editor.GetTable(oid) != nil }) {
+		return
+	}
+	for _, complete := range s.editor.ListTablesWithCompleteDependents() {
+		if complete.Change == nil {
+			updateDescriptor(s, complete, func(t *schema.Table) {
+				t.Parameters = slices.DeleteFunc(t.Parameters, schema.IsAwaitedDependentsParameter)
+			})
+		}
+	}
+}
+
 // getDefaultHome returns the primary region, or for a temporary table that of its session.
 func (b *tableBuilder) getDefaultHome() string {
 	if b.table.IsTemporary() {

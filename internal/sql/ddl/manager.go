@@ -87,6 +87,8 @@ type Request struct {
 	ParameterTypes []types.Type
 	// IsImplicit marks the only statement of an implicit transaction.
 	IsImplicit bool
+	// CanDiscardTxn marks the first statement of an implicit transaction, before which that has used no data and no lock.
+	CanDiscardTxn bool
 	// CommittedCatalog is nil unless the transaction has earlier schema changes, which it lacks.
 	CommittedCatalog *schema.Catalog
 	// Pending, unless nil, receives the change, which is then not saved.
@@ -142,7 +144,7 @@ func (m *Manager) Execute(request *Request) (*Result, error) {
 		s.checkDeferredRegionKeys()
 		s.checkDeferredTriggers()
 	})
-	if needsUnlockedWait(err) && request.IsImplicit {
+	if needsUnlockedWait(err) && (request.IsImplicit || request.CanDiscardTxn) {
 		return &Result{Tag: GetTag(request.Statement), Unfinished: command}, nil
 	}
 	if err != nil {

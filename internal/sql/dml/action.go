@@ -163,7 +163,7 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	case parentDeleted:
 		r.action = r.OnDelete
 		if childEvent, changesChild := eventsOnDelete[r.action]; changesChild {
-			if err := checkReplicaIdentity(scope.Environment.Catalog, incoming.Child, childEvent); err != nil {
+			if err := checkStatementIdentity(scope, incoming.Child, childEvent); err != nil {
 				return nil, err
 			}
 		}

@@ -105,7 +105,7 @@ func (c *changeSource) compileModification(scope *plan.Scope) (_ exec.Mutation, 
 	if c.Command == "UPDATE" && len(values) == 0 { // A modification without assignments would delete the row.
 		m.assignments = []assignment{{0, exec.NewColumnRef(w.table.Columns[0].Type, m.firstSlot)}}
 	}
-	if err := checkReplicaIdentity(scope.Environment.Catalog, w.table, m.getEvent()); err != nil {
+	if err := checkStatementIdentity(scope, w.table, m.getEvent()); err != nil {
 		return nil, err
 	} else if m.triggers, err = w.compileTriggers(scope, m.getEvent(), c.ordinals); err != nil {
 		return nil, err

@@ -312,7 +312,7 @@ func (m *modification) compileRouting(scope *plan.Scope, slots plan.PartitionSlo
 		for _, ordinal := range assignedOrdinals {
 			triggerOrdinals = append(triggerOrdinals, l.ordinals[ordinal])
 		}
-		if err = checkReplicaIdentity(scope.Environment.Catalog, l.table, m.getEvent()); err == nil && isUpdate {
+		if err = checkStatementIdentity(scope, l.table, m.getEvent()); err == nil && isUpdate {
 			if l.updateTriggers, err = l.compileTriggers(scope, schema.Update, triggerOrdinals); err == nil {
 				err = l.addReferences(scope, false, listOrdinals(l.assignments))
 			}

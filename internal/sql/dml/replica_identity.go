@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kvrow"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
 
@@ -36,6 +37,14 @@ func (w *writer) checkRowIdentity(change *rowChange) error {
 		return new(*shared)
 	}
 	return err
+}
+
+// checkStatementIdentity is checkReplicaIdentity for a table that the statement of scope may change.
+func checkStatementIdentity(scope *plan.Scope, target *schema.Table, event schema.Privileges) error {
+	if scope.Environment.SkipsExecutionChecks {
+		return nil
+	}
+	return checkReplicaIdentity(scope.Environment.Catalog, target, event)
 }
 
 // checkReplicaIdentity refuses an update or a deletion that the consumer of a publication could not apply.

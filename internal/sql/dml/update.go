@@ -83,7 +83,7 @@ func newModification(scope *plan.Scope, w *writer, firstSlot int, targets []*pg_
 	if err != nil {
 		return nil, err
 	}
-	return m, checkReplicaIdentity(scope.Environment.Catalog, w.table, m.getEvent())
+	return m, checkStatementIdentity(scope, w.table, m.getEvent())
 }
 
 func (m *modification) getCommand() string {

@@ -55,7 +55,7 @@ func (n *insertion) compileConflict(
 			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	scope.RequirePrivilege(n.table, "UPDATE")
-	if err := checkReplicaIdentity(scope.Environment.Catalog, n.table, schema.Update); err != nil {
+	if err := checkStatementIdentity(scope, n.table, schema.Update); err != nil {
 		return nil, err
 	}
 	n.tracksRows = n.tracksRows || n.source != nil || len(n.rows) > 1
@@ -107,7 +107,7 @@ func (n *insertion) inferArbiters(
 	case infer.Conname != "":
 		return nil, pgerror.New(pgerrcode.UndefinedObject, `constraint "%s" for table "%s" does not exist`,
 			infer.Conname, n.table.Name)
-	case scope.Environment.AllowsMissingArbiter:
+	case scope.Environment.SkipsExecutionChecks:
 		return nil, nil
 	}
 	return nil, pgerror.New(pgerrcode.InvalidColumnReference,

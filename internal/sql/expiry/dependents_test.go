@@ -6,6 +6,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/clusterid"
+	"regionsql/internal/clusterversion"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 )
@@ -45,5 +48,40 @@ func TestNoRowExpiresBeforeTheForeignKeysAndTriggersOfItsDump(t *testing.T) {
 		waitUntilTrue(t, connection, "SELECT count(*) = 0 FROM carts")
 		time.Sleep(time.Minute)
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 0 FROM regionsql.jobs WHERE last_error LIKE '%ttl_awaited_dependents%'")
+	})
+}
+
+// Each statement runs as a job, except in the block. In the first case, the job changes the awaiting table itself.
+func TestTheLastDependentOfADumpEndsTheWait(t *testing.T) {
+	for name, statement := range map[string]string{
+		"own key":   "ALTER TABLE carts ADD CONSTRAINT last FOREIGN KEY (parent_id) REFERENCES carts",
+		"other key": "ALTER TABLE lines ADD CONSTRAINT last FOREIGN KEY (cart_id) REFERENCES carts",
+		"block":     "BEGIN; ALTER TABLE carts ADD CONSTRAINT last FOREIGN KEY (parent_id) REFERENCES carts",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, singleNode, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+				servertest.Execute(t, connection, `CREATE TABLE carts (id int PRIMARY KEY, parent_id int, touched timestamptz)
+						WITH (ttl_column = 'touched', ttl = '1 day', ttl_awaited_dependents = 1);
+					CREATE TABLE lines (cart_id int); INSERT INTO carts VALUES (1, NULL, '1999-01-01'); INSERT INTO lines VALUES (1)`)
+				servertest.Execute(t, connection, statement)
+				servertest.Execute(t, connection, "COMMIT")
+				// A later removal would fail a COPY into carts, and miss a key that has been dropped meanwhile.
+				servertest.WaitUntilTrue(t, connection, 0, "SELECT reloptions = '{ttl_column=touched,ttl=1 day}' FROM pg_class WHERE relname = 'carts'")
+				servertest.Execute(t, connection, "DROP TABLE lines; ALTER TABLE carts DROP CONSTRAINT IF EXISTS last")
+				waitUntilTrue(t, connection, "SELECT count(*) = 0 FROM carts")
+			})
+		})
+	}
+}
+
+func TestDumpBeforeFinalizationHasNoParameterThatOlderNodesRefuse(t *testing.T) {
+	options := singleNode
+	options.Configure = func(_ clusterid.NodeID, config *server.Config) {
+		config.ClusterVersions = clusterversion.Range{Oldest: clusterversion.First, Latest: clusterversion.Version6 - 1}
+	}
+	runOnCluster(t, options, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, `CREATE TABLE carts (id int PRIMARY KEY, parent_id int REFERENCES carts, touched timestamptz)
+			WITH (ttl_column = 'touched', ttl = '1 day'); SET application_name = pg_dump; SET regionsql.dump_locality = on`)
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT reloptions = '{ttl_column=touched,ttl=1 day}' FROM pg_class WHERE relname = 'carts'")
 	})
 }

@@ -167,7 +167,7 @@ func (s service) runScan(ctx context.Context, job *jobs.Execution) error {
 	}
 	if missingCount := pgerror.Must(s.countMissingDependents(ctx, job, payload.Table)); missingCount > 0 {
 		job.RecordWarning(ctx, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
-			"no row expires until %d more foreign keys and triggers of the table's dump exist, or until RESET (%s)",
+			"a scan was skipped, because %d foreign keys and triggers of the table's dump were missing; after a partial load, RESET (%s)",
 			missingCount, schema.TTLAwaitedDependentsParameter))
 		payload.NextScanTime = time.Now().Add(minPause).UnixMicro()
 		return job.Restart(ctx, payload)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"regionsql/internal/clusterversion"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -82,7 +83,7 @@ func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Param
 		parameters = append(parameters, schema.Parameter{Name: schema.TTLOverrideParameter, Value: "on"})
 	}
 	hasTTL := slices.ContainsFunc(parameters, schema.IsExpiryParameter) || s.Catalog.GetExpiryParameters(table) != schema.ExpiryParameters{}
-	if hasTTL && s.isDumping() {
+	if hasTTL && s.isDumping() && s.txn.GetClusterVersion() >= clusterversion.Version6 { // An older node would refuse the dump.
 		if count := s.Catalog.CountDeletionDependents(table); count > table.GetAwaitedDependentCount() {
 			parameters = append(slices.DeleteFunc(parameters, schema.IsAwaitedDependentsParameter),
 				schema.Parameter{Name: schema.TTLAwaitedDependentsParameter, Value: strconv.Itoa(count)})

@@ -89,6 +89,7 @@ func init() {
 		r := addRelation(header, columns)
 		r.ListRows = func(c *exec.Context) ([][]types.Value, error) {
 			rows := rowSet{snapshot: getSnapshot(&c.Context), relation: r}
+			rows.txn = c.Txn
 			addRows := rowSources[r.name]
 			if addRows == nil {
 				return nil, nil

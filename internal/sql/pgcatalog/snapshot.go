@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"slices"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 )
@@ -13,6 +14,8 @@ type snapshot struct {
 	session builtin.Session
 	// keepsRandomUUIDNames disables respellRandomUUIDCalls while one view is formatted.
 	keepsRandomUUIDNames bool
+	// txn is set only in a rowSet.
+	txn kv.Txn
 }
 
 // getSnapshot makes the transaction depend on the whole catalog.

@@ -65,10 +65,16 @@ func (s snapshot) findTriggerConstraint(oid schema.OID) (found *schema.TriggerCo
 }
 
 func (s *rowSet) addTriggerDependencies() {
+	parents := map[schema.OID]schema.OID{}
+	if s.isDumping() {
+		s.visitTriggers(func(_ *schema.Table, t *schema.Trigger) { parents[t.OID] = t.Inherited })
+	}
 	s.visitTriggers(func(table *schema.Table, t *schema.Trigger) {
 		s.add("classid", getCatalogOID("pg_trigger"), "objid", t.OID, "refclassid", getCatalogOID("pg_class"), "refobjid", table.OID, "deptype", "a")
-		if t.Inherited != 0 { // pg_dump sets the mode of a partition's trigger after it has created the parent's.
-			s.add("classid", getCatalogOID("pg_trigger"), "objid", t.OID, "refclassid", getCatalogOID("pg_trigger"), "refobjid", t.Inherited, "deptype", "P")
+		// pg_dump sets the mode of a partition's trigger after it has created the parent's. It ignores a parent whose mode is
+		// inherited too, so it gets all ancestors.
+		for ancestor := t.Inherited; ancestor != 0; ancestor = parents[ancestor] {
+			s.add("classid", getCatalogOID("pg_trigger"), "objid", t.OID, "refclassid", getCatalogOID("pg_trigger"), "refobjid", ancestor, "deptype", "P")
 		}
 		if t.Function != 0 {
 			s.addNormalDependency("pg_trigger", t.OID, "pg_proc", t.Function)

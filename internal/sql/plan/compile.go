@@ -70,8 +70,9 @@ type Environment struct {
 	HasBoundCalls bool
 	// SkipsDomainChecks makes a cast to a domain one to its base type.
 	SkipsDomainChecks bool
-	// AllowsMissingArbiter accepts an ON CONFLICT clause whose columns no index has. Such a plan must not run.
-	AllowsMissingArbiter bool
+	// SkipsExecutionChecks accepts an ON CONFLICT clause whose columns no index has, and a change of a published table
+	// without a suitable replica identity. Such a plan must not run.
+	SkipsExecutionChecks bool
 	// AuthorizedTarget, unless nil, is the name of a mutation's target that needs no USAGE on its schema.
 	AuthorizedTarget *pg_query.RangeVar
 	// isTableExpression is set for a default, check, key or condition, which a statement compiles but may never evaluate.

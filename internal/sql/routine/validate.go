@@ -44,7 +44,7 @@ func (a *activation) compileQuery(environment *plan.Environment, query *plpgsql.
 	s, inner := a.bindVariables(query), *environment
 	inner.Source, inner.Variables = query.Source, s.statement.Variables
 	inner.HasBoundCalls = s.statement.HasBoundCalls && (!bindsCalls || environment.HasBoundCalls)
-	inner.AllowsMissingArbiter = true // As in PostgreSQL, whose dumps create the index later.
+	inner.SkipsExecutionChecks = true // As in PostgreSQL, whose dumps create the index later.
 	return pgerror.Must(plan.Compile(&inner, query.Node, slices.Clone(s.parameterTypes)))
 }
 

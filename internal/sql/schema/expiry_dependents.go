@@ -3,10 +3,12 @@ package schema
 import (
 	"slices"
 	"strconv"
+	"sync"
 )
 
 // TTLAwaitedDependentsParameter carries CountDeletionDependents in a dump, which has a table's ttl before its rows, and its
-// foreign keys and triggers after them. No row expires until the table has that many again. The expiry job then removes it.
+// foreign keys and triggers after them. No row expires until the table has that many again.
+// The schema change that completes them removes it.
 const TTLAwaitedDependentsParameter = "ttl_awaited_dependents"
 
 // IsAwaitedDependentsParameter reports whether parameter is TTLAwaitedDependentsParameter.
@@ -24,7 +26,30 @@ func (t *Table) GetAwaitedDependentCount() (count int) {
 
 // CountDeletionDependents counts the foreign keys that reference t, and its DELETE and UPDATE triggers. It adds those of each
 // table that referential actions can reach from t. A foreign key that is still being added does not count.
-func (c *Catalog) CountDeletionDependents(t *Table) (count int) {
+func (c *Catalog) CountDeletionDependents(t *Table) int {
+	return countDeletionDependents(t, c.groupReferencesByParent())
+}
+
+// ListTablesWithCompleteDependents returns the tables that have TTLAwaitedDependentsParameter, and as many dependents.
+func (c *Catalog) ListTablesWithCompleteDependents() []*Table {
+	getReferences := sync.OnceValue(c.groupReferencesByParent)
+	return c.FilterTables(func(t *Table) bool {
+		awaitedCount := t.GetAwaitedDependentCount()
+		return awaitedCount > 0 && countDeletionDependents(t, getReferences()) >= awaitedCount
+	})
+}
+
+func (c *Catalog) groupReferencesByParent() map[OID][]Reference {
+	references := map[OID][]Reference{}
+	for _, child := range c.FilterTables(func(t *Table) bool { return len(t.ForeignKeys) > 0 }) {
+		for _, key := range child.ForeignKeys {
+			references[key.Parent] = append(references[key.Parent], Reference{child, key})
+		}
+	}
+	return references
+}
+
+func countDeletionDependents(t *Table, references map[OID][]Reference) (count int) {
 	reached, isReached := []*Table{t}, map[OID]bool{t.OID: true}
 	for i := 0; i < len(reached); i++ {
 		parent := reached[i]
@@ -33,15 +58,10 @@ func (c *Catalog) CountDeletionDependents(t *Table) (count int) {
 				count++
 			}
 		}
-		referencesParent := func(key ForeignKey) bool { return key.Parent == parent.OID }
-		for _, child := range c.FilterTables(func(child *Table) bool { return slices.ContainsFunc(child.ForeignKeys, referencesParent) }) {
-			for _, key := range child.ForeignKeys {
-				if !referencesParent(key) {
-					continue
-				}
-				if count++; !isReached[child.OID] && (key.OnDelete.ChangesChildren() || key.OnUpdate.ChangesChildren()) {
-					reached, isReached[child.OID] = append(reached, child), true
-				}
+		for _, reference := range references[parent.OID] {
+			child, key := reference.Child, reference.ForeignKey
+			if count++; !isReached[child.OID] && (key.OnDelete.ChangesChildren() || key.OnUpdate.ChangesChildren()) {
+				reached, isReached[child.OID] = append(reached, child), true
 			}
 		}
 	}

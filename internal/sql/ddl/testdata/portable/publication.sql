@@ -58,6 +58,16 @@ UPDATE events SET message = 'x';
 --> ERROR 55000: cannot update table "events" because it does not have a replica identity and publishes updates
 DELETE FROM events;
 --> ERROR 55000: cannot delete from table "events" because it does not have a replica identity and publishes deletes
+CREATE PROCEDURE update_events() LANGUAGE sql BEGIN ATOMIC UPDATE events SET message = 'x'; END;
+--> CREATE PROCEDURE
+CREATE FUNCTION delete_events() RETURNS void LANGUAGE sql AS 'DELETE FROM events';
+--> CREATE FUNCTION
+CALL update_events();
+--> ERROR 55000: cannot update table "events" because it does not have a replica identity and publishes updates
+SELECT delete_events();
+--> ERROR 55000: cannot delete from table "events" because it does not have a replica identity and publishes deletes
+DROP ROUTINE update_events, delete_events;
+--> DROP ROUTINE
 INSERT INTO events VALUES ('x');
 --> INSERT 0 1
 ALTER TABLE events REPLICA IDENTITY FULL;
