@@ -13,7 +13,7 @@ Otherwise a lost `DROP TRIGGER` would let values repeat.
 **Rejected.** Treating each sequence in a body as narrow would stop a `bigint` generator 11 minutes into a cut at 50,000 values a second.
 
 **Cost.** Such a sequence stops after 2^25 to 2^26 values of a cut, like a `serial`, also if the function draws from it for another purpose. If some routine contains `nextval`, each schema change
-and each reservation visits the defaults and triggers of all tables; not measured.
+and each reservation visits the defaults and triggers of all tables, [which was slow at first](routine-search-scans-every-body.md).
 
 **What remains.** A value that passes through a trigger's variable, one in an `INSERT` of a function or a client, and `smallint` columns. `TestSequenceInAFunctionStillGivesValuesBeyondItsColumn` shows that.
 

@@ -33,6 +33,8 @@ type Routine struct {
 	Settings []Parameter `json:",omitempty"`
 	// Program caches the parsed Body for package routine.
 	Program atomic.Value `json:"-"`
+	// calls belongs to getBodyCalls.
+	calls atomic.Value
 }
 
 // The defaults of COST and ROWS, which the planner ignores.

@@ -9,21 +9,18 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// ListIndirectIntegerSequences returns the sequences from which a routine draws for a column of type integer: one that the
-// column's default calls, or a trigger that assigns the column. A quoted body resolves its names only at run time, so
+// ListIndirectIntegerSequences returns, in increasing order, the sequences from which a routine draws for a column of type integer:
+// one that the column's default calls, or a trigger that assigns the column. A quoted body resolves its names only at run time, so
 // a name counts for all objects of the database that have it.
 func (c *Catalog) ListIndirectIntegerSequences() (sequences []OID) {
-	mayDraw := func(r *Routine) bool { return strings.Contains(strings.ToLower(r.Body), "nextval") }
-	if len(c.FilterRoutines(mayDraw)) == 0 {
+	if !c.hasRoutineWithNextval() {
 		return nil
 	}
 	searches := map[OID]*sequenceSearch{}
 	for _, relation := range c.ListBaseTables() {
 		database := c.GetNamespace(relation.Namespace).Database
 		if searches[database] == nil {
-			searches[database] = &sequenceSearch{
-				Catalog: c, database: database, isVisited: map[OID]bool{}, names: map[string]bool{}, triggerTokens: map[OID][]parse.Token{},
-			}
+			searches[database] = &sequenceSearch{Catalog: c, database: database, isVisited: map[OID]bool{}, names: map[string]bool{}}
 		}
 		searches[database].visitTable(relation)
 	}
@@ -36,6 +33,15 @@ func (c *Catalog) ListIndirectIntegerSequences() (sequences []OID) {
 	return sequences
 }
 
+func (c *Catalog) hasRoutineWithNextval() bool {
+	for _, routines := range c.routinesByName {
+		if slices.ContainsFunc(routines, func(r *Routine) bool { return strings.Contains(strings.ToLower(r.Body), "nextval") }) {
+			return true
+		}
+	}
+	return false
+}
+
 // sequenceSearch collects the sequences of one database.
 type sequenceSearch struct {
 	*Catalog
@@ -44,8 +50,6 @@ type sequenceSearch struct {
 	isVisited map[OID]bool
 	// names has the unqualified names in the literal arguments of nextval.
 	names map[string]bool
-	// triggerTokens caches the bodies of trigger functions, which many tables may share.
-	triggerTokens map[OID][]parse.Token
 }
 
 func (s *sequenceSearch) visitTable(relation *Table) {
@@ -59,12 +63,9 @@ func (s *sequenceSearch) visitTable(relation *Table) {
 		if function == nil || !trigger.IsBefore || !trigger.IsRowLevel {
 			continue
 		}
-		if s.triggerTokens[function.OID] == nil {
-			s.triggerTokens[function.OID] = parse.ListTokens(function.Body)
-		}
-		for name, statement := range listNewRowAssignments(s.triggerTokens[function.OID]) {
+		for name, calls := range function.getBodyCalls().byAssignedColumn {
 			if ordinal := relation.FindColumn(name); ordinal >= 0 && relation.Columns[ordinal].Type.Is(types.Int4) {
-				s.visitCalls(s.visitTokens(statement))
+				s.visitCalls(s.visitNames(calls))
 			}
 		}
 	}
@@ -83,27 +84,61 @@ func (s *sequenceSearch) visitCalls(pending []OID) {
 			}
 			pending = append(pending, ListCalledRoutines(routine.Body)...)
 		}
-		pending = append(pending, s.visitTokens(parse.ListTokens(routine.Body))...)
+		pending = append(pending, s.visitNames(routine.getBodyCalls().all)...)
 	}
 }
 
-// visitTokens records the calls of nextval, and returns the routines that other calls may denote.
-func (s *sequenceSearch) visitTokens(tokens []parse.Token) (callees []OID) {
-	for i := 0; i+2 < len(tokens); i++ {
-		if !tokens[i+1].Is("(") {
-			continue
-		}
-		if literal := tokens[i+2].Text; tokens[i].Name == "nextval" && len(literal) > 2 && literal[0] == '\'' {
-			parts, _ := types.SplitQualifiedName(strings.ReplaceAll(literal[1:len(literal)-1], "''", "'")) // A malformed name matches no sequence.
-			s.names[parts[2]] = true
-		}
-		for _, routine := range s.routinesByName[tokens[i].Name] {
+// visitNames records the sequences of calls, and returns the routines that its other names may denote.
+func (s *sequenceSearch) visitNames(calls calledNames) (callees []OID) {
+	for _, name := range calls.sequences {
+		s.names[name] = true
+	}
+	for _, name := range calls.routines {
+		for _, routine := range s.routinesByName[name] {
 			if s.GetNamespace(routine.Namespace).Database == s.database {
 				callees = append(callees, routine.OID)
 			}
 		}
 	}
 	return callees
+}
+
+// calledNames has unqualified names: those that precede a parenthesis, and those in the literal arguments of nextval.
+type calledNames struct{ routines, sequences []string }
+
+func (n calledNames) appendCalls(tokens []parse.Token) calledNames {
+	for i := 0; i+2 < len(tokens); i++ {
+		if !tokens[i+1].Is("(") {
+			continue
+		}
+		if literal := tokens[i+2].Text; tokens[i].Name == "nextval" && len(literal) > 2 && literal[0] == '\'' {
+			parts, _ := types.SplitQualifiedName(strings.ReplaceAll(literal[1:len(literal)-1], "''", "'")) // A malformed name matches no sequence.
+			n.sequences = append(n.sequences, parts[2])
+		}
+		n.routines = append(n.routines, tokens[i].Name)
+	}
+	return n
+}
+
+// bodyCalls depends only on body. It is immutable.
+type bodyCalls struct {
+	body             string
+	all              calledNames
+	byAssignedColumn map[string]calledNames
+}
+
+// getBodyCalls scans a body only once, because each schema change and each reservation of sequence values repeats the search.
+func (r *Routine) getBodyCalls() *bodyCalls {
+	if cached, isCached := r.calls.Load().(*bodyCalls); isCached && cached.body == r.Body {
+		return cached
+	}
+	tokens := parse.ListTokens(r.Body)
+	calls := &bodyCalls{r.Body, calledNames{}.appendCalls(tokens), map[string]calledNames{}}
+	for name, statement := range listNewRowAssignments(tokens) {
+		calls.byAssignedColumn[name] = calls.byAssignedColumn[name].appendCalls(statement)
+	}
+	r.calls.Store(calls)
+	return calls
 }
 
 // listNewRowAssignments yields the column and the statement of each NEW.column := value and INTO NEW.column in a PL/pgSQL body.

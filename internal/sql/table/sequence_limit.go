@@ -113,7 +113,9 @@ func NarrowLimits(ctx context.Context, txn kv.Txn, base, edited *schema.Catalog,
 	// A change of any routine, trigger or name can start or end such a use.
 	before, after := base.ListIndirectIntegerSequences(), edited.ListIndirectIntegerSequences()
 	for _, oid := range slices.Concat(before, after) {
-		isAffected[oid] = isAffected[oid] || slices.Contains(before, oid) != slices.Contains(after, oid)
+		_, wasUsed := slices.BinarySearch(before, oid)
+		_, isUsed := slices.BinarySearch(after, oid)
+		isAffected[oid] = isAffected[oid] || wasUsed != isUsed
 	}
 	isSelected := func(t *schema.Table) bool { return isAffected[t.OID] || isAffected[t.Sequence.OwnerTable] }
 	oldRules := map[schema.OID]skipRule{}

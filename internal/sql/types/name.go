@@ -13,10 +13,10 @@ import (
 var nameComponent = regexp.MustCompile(`^\s*("(?:[^"]|"")+"|[^\s."]+)\s*(\.|$)`)
 
 // ParseIdentifier returns the name for which token, a quoted or unquoted identifier, stands. Like the SQL scanner, it
-// folds only ASCII letters and truncates the name to MaxNameBytes.
+// folds only ASCII letters and truncates the name to MaxNameBytes. The closing quote may be missing, as in an unchecked routine.
 func ParseIdentifier(token string) string {
 	if token[0] == '"' {
-		return TruncateName(strings.ReplaceAll(token[1:len(token)-1], `""`, `"`))
+		return TruncateName(strings.ReplaceAll(strings.TrimSuffix(token[1:], `"`), `""`, `"`))
 	}
 	return TruncateName(strings.Map(func(character rune) rune {
 		if 'A' <= character && character <= 'Z' {
