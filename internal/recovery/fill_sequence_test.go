@@ -75,3 +75,39 @@ func TestSequenceOfAFillIsDeletedOnlyAfterItsDropAndThatOfAllItsTables(t *testin
 		}
 	})
 }
+
+// countValuesAfterRestart returns the distinct values in 5,100 rows. The last 4,900 follow a RESTART above the filled values,
+// and precede lastStatement and a recovery that repeats the fill.
+func countValuesAfterRestart(t *testing.T, cluster *servertest.Cluster, lastStatement string) int {
+	connection := cluster.Connect(1)
+	servertest.Execute(t, connection, `CREATE SEQUENCE numbers; CREATE TABLE orders (id int, region text, PRIMARY KEY (region, id))
+		WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)`)
+	servertest.Execute(t, connection, "INSERT INTO orders SELECT id, region FROM generate_series(1, 100) id, unnest('{us-east,eu-west}'::text[]) region")
+	options := acceptPartial("eu-west")
+	options.Backup = takeBackup(t, connection, "")
+	servertest.Execute(t, connection, "ALTER TABLE orders ADD number int DEFAULT nextval('numbers')")
+	nextValue := servertest.QueryValue[string](t, connection, "SELECT (max(number) + 1)::text FROM orders")
+	servertest.Execute(t, connection, "ALTER SEQUENCE numbers RESTART "+nextValue)
+	servertest.Execute(t, connection, "INSERT INTO orders (id, region) SELECT id, 'us-east' FROM generate_series(101, 5000) id")
+	servertest.Execute(t, connection, lastStatement)
+	wipeAndRestart(t, cluster, cluster.ListNodes("eu-west")...)
+	requireOutput(t, cluster, 1, options, "the backup")
+	return servertest.QueryValue[int](t, connection, "SELECT count(DISTINCT number) FROM orders")
+}
+
+func TestS21RepeatedFillDrawsFromARestartedSequenceThatNoColumnOwns(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		if valueCount := countValuesAfterRestart(t, cluster, "SELECT"); valueCount != 5100 {
+			t.Errorf("the 5100 rows have %d distinct values", valueCount)
+		}
+	})
+}
+
+// The record of the fill has only the state from before the RESTART.
+func TestRepeatedFillStillRepeatsValuesOfARestartedAndDroppedSequence(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		if countValuesAfterRestart(t, cluster, "DROP SEQUENCE numbers CASCADE") == 5100 {
+			t.Error("no value repeats; if that is fixed, make this a regression test, and edit docs/known-issues.md")
+		}
+	})
+}

@@ -199,6 +199,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
 | [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences, and failing rows are kept |
 | [Recoveries from a backup gave several rows one value of a sequence](repeated-fills-repeat-sequence-values.md) | An exhausted sequence has a stored counter, and a dropped one keeps its position |
+| [A recovery's fill ignored the restart of a sequence](repeated-fill-ignores-restart.md) | It uses the current state; a sequence that was also dropped remains |
 | [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |
 | [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | The drop waits for a replica that may be the newest |
 | [A region's drop and a schema change stalled after a bulk deletion](emptiness-check-passes-one-deleted-row.md) | The pages of a scan grow after an empty one |
@@ -513,6 +514,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global recovery advanced a sequence past the range of its domain](sequence-skip-exceeds-domain.md) | The default of a domain counts like that of a column |
 | [Before `finalize`, a global recovery repeated values that 0.4.0 had returned](mixed-cluster-repeats-sequence-values.md) | The short skip for strings, decimals and domains waits for cluster version 6 |
 | [A global recovery advanced a sequence past the column that a routine fills](sequence-skip-exceeds-routine-column.md) | Functions in defaults, and assignments of triggers, count for `integer` columns |
+| [The search for a routine's sequences slowed schema changes, and could stop a node](routine-search-scans-every-body.md) | Each body is scanned once, and may end inside an identifier |
 | [A recovery left a sequence behind the rows that it kept](sequence-behind-kept-rows.md) | The check advances it, unless that takes most of its range |
 | [A backup during a recovery restored a broken index as valid](backup-during-repair.md) | The restored table still awaits its repair |
 | [A recovery could not call user-defined functions](recovery-cannot-call-functions.md) | Its expressions run in a copy of the session, in the database of their table |

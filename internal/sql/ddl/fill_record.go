@@ -171,6 +171,15 @@ func (e *RegionEditor) LoadFills(ctx context.Context) (history FillHistory, err 
 
 // replaceRestartedSequences makes r draw from the sequence states that later inserts use.
 func (r *Fill) replaceRestartedSequences(catalog *schema.Catalog) {
+	named := r.Catalog.Edit()
+	for _, recorded := range r.Catalog.FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil }) {
+		if current := catalog.GetTable(recorded.OID); current != nil && current.Sequence != nil && current.Sequence.StateID != recorded.Sequence.StateID {
+			restarted := schema.Clone(recorded)
+			restarted.Sequence = current.Sequence
+			named.Put(restarted)
+		}
+	}
+	r.Catalog = named.Catalog
 	for _, current := range catalog.ListOwnedSequences(r.Source.OID) {
 		sequences, column := r.Source.Change.Sequences, current.Sequence.OwnerColumn
 		recorded := sequences[column]
