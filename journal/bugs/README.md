@@ -597,6 +597,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A dump had objects before those that they need](dump-lacks-dependencies.md) | `pg_depend` has the rows of partitions' triggers, domains, routines and partition keys |
 | [The unfetched rows of a routine have side effects](unfetched-rows-have-side-effects.md) | Such a cursor is refused; sets remain open |
 | [Two false errors of replica identities](false-errors-of-replica-identities.md) | A query's first statement waits for an online change, and a routine's validation skips the check |
+| [A routine's cursor was refused for writes that PostgreSQL makes too](cursor-refused-for-required-writes.md) | One fetch suffices where PostgreSQL computes all rows |
 | [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |
 | [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | Its checkpoints are files in its location |

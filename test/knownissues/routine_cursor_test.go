@@ -14,6 +14,8 @@ func TestUnfetchedRowOfARoutineStillGivesItsSideEffects(t *testing.T) {
 	for name, statement := range map[string]string{
 		"cursor of a procedure that commits": `DO $$ DECLARE claims CURSOR FOR SELECT claim(id) FROM generate_series(1, 5) id; first int;
 			BEGIN OPEN claims; FETCH claims INTO first; COMMIT; END $$`,
+		"cursor over DISTINCT": `DO $$ DECLARE claims CURSOR FOR SELECT claim(id) FROM (SELECT DISTINCT id, random() FROM generate_series(1, 5) id) q;
+			first int; BEGIN OPEN claims; FETCH claims INTO first; END $$`,
 		"set": "SELECT claim_each() LIMIT 1",
 	} {
 		t.Run(name, func(t *testing.T) {

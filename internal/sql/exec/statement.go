@@ -57,6 +57,8 @@ type Statement struct {
 	OutputArguments []*Parameter
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
+	// DeduplicatesSideEffects is set if they are in an input of DISTINCT, or of a set operation other than UNION ALL.
+	DeduplicatesSideEffects bool
 	// HasVolatileCalls is set if it calls a volatile function.
 	HasVolatileCalls bool
 	// CallEffects is the union of the effects of all its calls and triggers (effects.go).

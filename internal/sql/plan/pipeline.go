@@ -150,6 +150,9 @@ func (p *pipeline) planSorting(input path, available []sortKey, rowLimit exec.Ex
 
 func (p *pipeline) planDistinct(input path) path {
 	if p.distinctKeys != nil {
+		if p.hasSideEffects && !p.isDistinctOn {
+			p.compiler.statement.DeduplicatesSideEffects = true
+		}
 		input.node = &exec.Distinct{Input: input.node, Slots: listSlots(p.distinctKeys)}
 		input.cost += hashProbeCost * input.rowCount
 		input.setRowCount(p.estimateGroups(p.distinctKeys, input.rowCount))

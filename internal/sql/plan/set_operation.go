@@ -123,6 +123,9 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 	default:
 		result.rowCount, result.startupCost = left.rowCount, left.startupCost+right.cost
 	}
+	if (o.isDistinct || o.operation != pg_query.SetOperation_SETOP_UNION) && (o.left.hasSideEffects || o.right.hasSideEffects) {
+		c.statement.DeduplicatesSideEffects = true
+	}
 	if o.isDistinct {
 		result.node = &exec.Distinct{Input: result.node, Slots: o.slots}
 	}

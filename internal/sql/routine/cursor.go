@@ -59,18 +59,22 @@ func (a *activation) storeRows(source *plpgsql.RowSource) *sqltxn.StoredRows {
 	if !a.executor.Call.IsReadOnly {
 		pgerror.Raise(a.executor.Context.FlushWrites()) // The outer statement's writes are not those of the query.
 	}
+	s, script := a.bindSource(source) // PostgreSQL also makes these writes in OPEN.
 	store, rows, knownWrites := a.newRowStore(), new(sqltxn.StoredRows), a.markWrites()
 	detectWrites := func() {
 		if writes := a.markWrites(); writes != knownWrites {
 			knownWrites, rows.LastWritePosition = writes, int64(len(store.rows))+1
 		}
 	}
-	rows.RowType = requireRows(a.runSource(source, func(row []types.Value, rowType types.Type) bool {
+	result := a.runBoundSource(s, script, func(row []types.Value, rowType types.Type) bool {
 		detectWrites()
 		return store.addRow(row, rowType)
-	}))
+	})
 	detectWrites()
-	rows.Rows = store.rows
+	if plan := result.plan; plan != nil && (len(plan.Mutations) > 0 || plan.DeduplicatesSideEffects) {
+		rows.LastWritePosition = min(rows.LastWritePosition, 1) // PostgreSQL's first fetch computes all rows.
+	}
+	rows.RowType, rows.Rows = requireRows(result), store.rows
 	return rows
 }
 

@@ -197,12 +197,18 @@ type outcome struct {
 func (o outcome) returnsRows() bool { return o.rowType.Record != nil }
 
 // runSource runs a static or dynamic statement. Of several dynamic ones, only the last has its rows visited.
-func (a *activation) runSource(source *plpgsql.RowSource, visit rowVisitor) (result outcome) {
+func (a *activation) runSource(source *plpgsql.RowSource, visit rowVisitor) outcome {
+	s, script := a.bindSource(source)
+	return a.runBoundSource(s, script, visit)
+}
+
+// bindSource evaluates the parameters of source. The site of a dynamic one has no statement, and script is its text.
+func (a *activation) bindSource(source *plpgsql.RowSource) (_ *site, script string) {
 	if source.Query != nil {
-		return a.runSite(a.bindVariables(source.Query), visit)
+		return a.bindVariables(source.Query), ""
 	}
-	x, dynamic := a.executor, site{}
-	script := a.evaluateNotNull(source.Text, types.Unknown, "query string argument of EXECUTE is null").Text()
+	dynamic := new(site)
+	script = a.evaluateNotNull(source.Text, types.Unknown, "query string argument of EXECUTE is null").Text()
 	for _, argument := range source.Arguments {
 		value, t := a.evaluate(argument)
 		if t.Is(types.Record) {
@@ -210,17 +216,24 @@ func (a *activation) runSource(source *plpgsql.RowSource, visit rowVisitor) (res
 		}
 		dynamic.parameters, dynamic.parameterTypes = append(dynamic.parameters, value), append(dynamic.parameterTypes, t)
 	}
+	return dynamic, script
+}
+
+func (a *activation) runBoundSource(s *site, script string, visit rowVisitor) (result outcome) {
+	if s.statement != nil {
+		return a.runSite(s, visit)
+	}
 	for text, _, rest := parse.CutStatement(script); text != ""; {
-		dynamic.statement, dynamic.plan = pgerror.Must(x.FindStatement(text)), nil
+		s.statement, s.plan = pgerror.Must(a.executor.FindStatement(text)), nil
 		if a.transition.Table != 0 { // Its plans cannot be shared.
-			dynamic.statement = &executor.Statement{
-				Statement: dynamic.statement.Statement, IsInner: true, Variables: plan.Variables{Transition: a.transition},
+			s.statement = &executor.Statement{
+				Statement: s.statement.Statement, IsInner: true, Variables: plan.Variables{Transition: a.transition},
 			}
 		}
 		if text, _, rest = parse.CutStatement(rest); text != "" {
-			a.runSite(&dynamic, discardRow)
+			a.runSite(s, discardRow)
 		} else {
-			result = a.runSite(&dynamic, visit)
+			result = a.runSite(s, visit)
 		}
 	}
 	return result
