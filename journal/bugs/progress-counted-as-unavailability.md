@@ -24,6 +24,8 @@ With 18 scans and nine nodes on 3 cores, 2 of 78 scans failed before, 1 of 220 w
 the part of the transfer that exceeds half of the timeout.
 
 **Remains.** Before `upgrade finalize` no probe is sent. A node that gets no processor for the whole timeout is unavailable.
+Large replies still get `58R01` under the simulator's 0.1% packet loss with a timeout of 500 ms, since a retransmission is no evidence. Of 30 clients that read 1 MB from another region, on an overloaded machine,
+59 of 966 reads failed, mostly the first on a new gateway. Without [the reset of the evidence](progress-outlives-its-attempt.md) 8 of 842 did, and without loss none of 4,768. They fail in groups, in 3 and 1 of 5 runs.
 
 **Tests.** `TestScanOutlastsTheTimeoutOnlyWhileItsReplicaRunsIt`, `TestLateNearbyReplicaLeavesTimeForTheHome`, `TestRepliesThatWaitForTheLinkCauseNoRefusal`,
 `TestTransferOfTheGlobalLeadershipCausesNoRefusal`, `TestCrossRegionCommitsSurviveATransferOfTheGlobalLeadership`, `TestLockWaitOfAForwardedWriteSurvivesARegionalTransfer`, `TestRoundTripsOfAForwardedWriteDoNotAddUpOverItsRuns`.
