@@ -579,6 +579,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Cancelled waiters filled an admission window](cancelled-waiters-filled-window.md) | A cancelled waiter leaves its queue, and gives its reservation back |
 | [A waiting bulk transaction deadlocked with the holder of its row](bulk-waiter-blocked-its-holder.md) | A request locks only the keys before the awaited one |
 | [A range move stalled blocks with learned span locks](move-stalls-learned-span-locks.md) | A move no longer takes them for bulk transactions; partly open |
+| [A range move failed a reader with a learned lock](move-fails-reader-with-learned-lock.md) | Reads at a former owner take no optional locks |
 | [Admission windows wasted a leader's capacity](windows-waste-capacity.md) | Replication is no queue, admissions count at once, and refusals cannot shrink the quota |
 | [A storm of logins let few of them finish](storm-of-logins.md) | Logins are paced, the newest first |
 | [Stored text changed its meaning with a table or type](stored-names-rebind.md) | A change compares the bindings before and after, and spells the earlier ones out |

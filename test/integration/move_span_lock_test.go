@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +34,41 @@ func TestMoveNeitherAwaitsNorDelaysLearnedSpanLocks(t *testing.T) {
 			"SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'invoices'", target)
 		expectSQLState(t, holder, "an insert after the loss of the span lock", "INSERT INTO invoices VALUES (1, 2); COMMIT", "40001")
 	})
+}
+
+func TestMoveFailsNoReaderWithLearnedLocks(t *testing.T) {
+	for name, statements := range map[string]struct{ query, write string }{
+		"span": {"SELECT count(*) FROM invoices WHERE tenant = $1", "INSERT INTO invoices VALUES (0, $1, 0)"},
+		"row":  {"SELECT total FROM invoices WHERE tenant = $1 AND number = 0", "UPDATE invoices SET total = $1 WHERE tenant = 0 AND number = 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+				reader, other := cluster.Connect(localNode), cluster.Connect(localNode)
+				servertest.Execute(t, other, `CREATE TABLE invoices (tenant int, number int, total int, PRIMARY KEY (tenant, number));
+					INSERT INTO invoices VALUES (0, 0, 1), (1, 0, 1), (2, 0, 1)`)
+				for number := 2; number < 4; number++ { // Two conflicts teach the query its lock.
+					loser := cluster.Connect(localNode)
+					servertest.Execute(t, loser, "BEGIN")
+					servertest.Execute(t, loser, statements.query, 0)
+					servertest.Execute(t, other, statements.write, number)
+					expectSQLState(t, loser, "a write after an outdated read", strings.Replace(statements.write, "$1", "100", 1)+"; COMMIT", "40001")
+				}
+				servertest.Execute(t, reader, "BEGIN")
+				servertest.Execute(t, reader, statements.query, 1)
+				expectSQLState(t, other, "a row under the learned lock", "SELECT FROM invoices WHERE tenant = 1 FOR UPDATE NOWAIT", "55P03")
+
+				target := servertest.QueryValue[int](t, other, "SELECT regionsql.move_range('invoices', 0)")
+				time.Sleep(3 * time.Second)
+				servertest.WaitUntilTrue(t, other, 0,
+					"SELECT bool_and(group_id = $1) FROM regionsql.ranges WHERE table_name = 'invoices'", target)
+				servertest.Execute(t, other, "UPDATE invoices SET total = 2; INSERT INTO invoices VALUES (1, 1, 0), (2, 1, 0)")
+				for _, tenant := range []int{2, 1} {
+					if value := servertest.QueryValue[int](t, reader, statements.query, tenant); value != 1 {
+						t.Errorf("tenant %d: got %d, expected the snapshot's 1", tenant, value)
+					}
+				}
+				servertest.Execute(t, reader, "COMMIT")
+			})
+		})
+	}
 }
