@@ -603,3 +603,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cascade fires the statement triggers of partitions](cascade-fires-partition-statement-triggers.md) | Open |
 | [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | Its checkpoints are files in its location |
+| [A second escrow update of a row panicked while its transaction spilled](spill-clears-earlier-delta.md) | The earlier entry is copied |

@@ -80,7 +80,7 @@ func (b *writeBuffer) spill(engine *storage.Engine, memoryBudgetBytes int) {
 	}
 }
 
-// find returns key's last entry before position, or nil.
+// find returns key's last entry before position, or nil. That is valid until the transaction's next read or write.
 func (b *writeBuffer) find(key []byte, position int) *bufferedWrite {
 	if b.spilled != nil {
 		return b.spilled.find(key, position)

@@ -73,3 +73,31 @@ func TestUpdateThatReadsAtItsCommitNeverMakesItsTransactionBulk(t *testing.T) {
 		}
 	})
 }
+
+func TestEscrowUpdateKeepsItsEarlierDeltaWhileTheWritesSpill(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock, soldOut, appliedCount := newKey(partitionA, "stock"), newKey(partitionA, "sold out"), int64(0)
+		c.begin(1).put(stock, 0).put(soldOut, 0).commit()
+		guards := []kv.Condition{{Terms: []kv.Term{{Column: valueColumn, Coefficient: 1}}, Minimum: 1}}
+		// The last rejection of one of these counts exceeds the memory budget, which the next update then enforces.
+		for rejectionCount := 60; rejectionCount < 130; rejectionCount++ {
+			buyer := c.begin(1)
+			add := func(escrow kv.Escrow) {
+				result, err := buyer.Add(c.Context(), &escrow)
+				if c.expectCode(err, ""); result == kv.EscrowApplied {
+					appliedCount++
+				}
+			}
+			add(kv.Escrow{Key: stock, Delta: newRow(1)})
+			for range rejectionCount {
+				add(kv.Escrow{Key: soldOut, Delta: newRow(-1), Guards: guards})
+			}
+			add(kv.Escrow{Key: stock, Delta: newRow(1)})
+			buyer.commit()
+		}
+		if appliedCount <= 70 || appliedCount >= 140 {
+			t.Errorf("%d of 140 updates applied, expected the memory budget to divide the second ones", appliedCount)
+		}
+		expectEqual(c, "stock", c.begin(1).get(stock), appliedCount)
+	})
+}
