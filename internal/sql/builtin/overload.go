@@ -30,15 +30,18 @@ func SelectOverloads(overloads []*Function, arguments []types.Type) []*Function 
 }
 
 // Instantiate returns a copy of f in which arguments have determined the polymorphic types, with their domains.
-func (f *Function) Instantiate(arguments []types.Type) (*Function, error) {
+// If isImmutable is set, a domain with a modifier stands for its base type: the modifier could round a result, of which
+// an index or a partition of 0.4.0 has stored the exact value.
+func (f *Function) Instantiate(arguments []types.Type, isImmutable bool) (*Function, error) {
 	binding, isConsistent := bindPolymorphicTypes(f, arguments)
 	if !isConsistent {
 		return nil, pgerror.New(pgerrcode.DatatypeMismatch, "the polymorphic arguments of %s are not all alike", f.Name)
 	}
-	if domain, exists := findCommonDomain(f, arguments, false); exists {
+	isKept := func(domain types.Type) bool { return !isImmutable || domain.Modifier == types.NoModifier }
+	if domain, exists := findCommonDomain(f, arguments, false); exists && isKept(domain) {
 		binding.element, binding.array = domain, types.Type{}
 	}
-	if domain, exists := findCommonDomain(f, arguments, true); exists {
+	if domain, exists := findCommonDomain(f, arguments, true); exists && isKept(domain) {
 		binding.compatible = domain
 	}
 	return binding.instantiateFunction(*f, arguments)

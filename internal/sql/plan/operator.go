@@ -290,6 +290,9 @@ func (s *Scope) bindNullIf(e *pg_query.A_Expr) exec.Expr {
 	operator := s.resolveOperator("=", left.Type(), right.Type(), e.Location)
 	return s.shareValues(s.coerceArguments(operator, left, right), func(pair []exec.Expr) exec.Expr {
 		t := pair[0].Type()
+		if t.IsDomain() {
+			t = t.Base()
+		}
 		return &exec.Case{
 			Operation: exec.NewOperation(t, s.newCall(operator, pair...), exec.NewConstant(t, types.Null), pair[0]),
 		}

@@ -258,6 +258,7 @@ func formatCall(call *pg_query.FuncCall, arguments []exec.Expr, names []string) 
 // bindRoutineCall returns the function for a call of c, and one converted argument for each of its inputs.
 func (s *Scope) bindRoutineCall(call *pg_query.FuncCall, c *routineCandidate, given []exec.Expr) (*builtin.Function, []exec.Expr) {
 	routine, declared := c.routine, builtin.Function{Name: c.routine.Name, Result: s.getType(c.routine.Result)}
+	isImmutable := routine.Volatility == "immutable"
 	var arguments []exec.Expr
 	for position, parameter := range c.parameters {
 		switch index := slices.Index(c.positions, position); {
@@ -267,7 +268,7 @@ func (s *Scope) bindRoutineCall(call *pg_query.FuncCall, c *routineCandidate, gi
 			scope := s.newDetachedScope().inClause("DEFAULT expressions", 0)
 			arguments = append(arguments, scope.bindExpression(pgerror.Must(parse.ParseExpression(parameter.Default))))
 		case c.expandsVariadic && parameter.Mode == schema.VariadicMode:
-			element := pgerror.Must(c.overload.Instantiate(mapSlice(given, exec.Expr.Type))).Arguments[index]
+			element := pgerror.Must(c.overload.Instantiate(mapSlice(given, exec.Expr.Type), isImmutable)).Arguments[index]
 			arguments = append(arguments, s.newArray(element, mapSlice(given[index:], func(value exec.Expr) exec.Expr {
 				return s.coerce(value, element, builtin.Implicit)
 			})))
@@ -277,12 +278,16 @@ func (s *Scope) bindRoutineCall(call *pg_query.FuncCall, c *routineCandidate, gi
 		declared.Arguments = append(declared.Arguments, s.getType(parameter.Type))
 	}
 	declared.Columns = ListOutputFields(s.Environment.Catalog, routine)
-	function := pgerror.Must(declared.Instantiate(mapSlice(arguments, exec.Expr.Type)))
+	function := pgerror.Must(declared.Instantiate(mapSlice(arguments, exec.Expr.Type), isImmutable))
 	for i, t := range declared.Arguments {
 		if !builtin.IsPolymorphic(t) && !t.Is(types.Record) {
 			function.Arguments[i] = t
 		} else if given := arguments[i].Type(); given.HasDomain() && given.IsExactly(function.Arguments[i]) {
 			continue // An outer join may have given a NOT NULL domain a NULL.
+		} else if routine.Language == schema.SQLLanguage && given.Is(types.Unknown) && isNullConstant(arguments[i]) {
+			// PostgreSQL inlines such a routine, and so checks no argument that its body skips.
+			arguments[i] = exec.NewConstant(function.Arguments[i], types.Null)
+			continue
 		}
 		arguments[i] = s.coerce(arguments[i], function.Arguments[i], builtin.Assignment)
 	}

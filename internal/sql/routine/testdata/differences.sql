@@ -104,3 +104,11 @@ SELECT get_absolute(), get_as_definer(), call_definer(), get_with_path(), get_as
 --> 10 | 1 | 1 | 10 | 1
 RESET ROLE; RESET search_path
 --> RESET
+
+-- An immutable polymorphic function does not round to its argument's domain, so that it still matches an index of 0.4.0.
+CREATE DOMAIN price AS numeric(5, 2);
+  CREATE FUNCTION get_eighth(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 0.125';
+  CREATE FUNCTION get_stable_eighth(anyelement) RETURNS anyelement STABLE LANGUAGE sql AS 'SELECT $1 * 0.125'
+--> CREATE DOMAIN
+SELECT get_eighth(1::price), get_stable_eighth(1::price)
+--> 0.12500 | 0.13

@@ -68,3 +68,14 @@ SELECT id, get_same(label) FROM items WHERE get_same(quantity) = 1
 --> 1 | a
 SELECT get_same(i.label) FROM (VALUES (2)) v (id) LEFT JOIN items i USING (id)
 --> NULL
+
+-- NULLIF gives the base type. A SQL function need not use a NULL argument.
+SELECT negate(NULLIF(1::positive, 0)), pg_typeof(NULLIF('a'::code, 'b'))
+--> -1 | text
+CREATE FUNCTION get_first(a anyelement, b anyelement DEFAULT NULL) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce(a, b)';
+  CREATE FUNCTION omit_equal(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT NULLIF($1, $2)'
+--> CREATE FUNCTION
+SELECT get_first(label), get_first(label, NULL) FROM items
+--> a | a
+SELECT omit_equal(label, label) FROM items
+--> ERROR 23502: domain code does not allow null values
