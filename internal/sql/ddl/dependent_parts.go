@@ -43,10 +43,11 @@ func (d *dropper) dropDependentParts(user schema.Descriptor, dropped dependency)
 	}
 }
 
-// removeDependentChecks returns checks, which belong to owner, without the dependent ones.
+// removeDependentChecks returns checks, which belong to owner, without the dependent ones. A partition's bound stays: it
+// keeps the OID of a dropped object as a number, and a dependent partition key drops the whole table.
 func (d *dropper) removeDependentChecks(owner schema.Descriptor, checks []schema.Check, dropped dependency) []schema.Check {
 	return slices.DeleteFunc(checks, func(check schema.Check) bool {
-		isDependent := dropped.isInText(check.Expression)
+		isDependent := !check.IsPartitionBound && dropped.isInText(check.Expression)
 		if isDependent {
 			d.requireCascade("constraint " + check.Name + " on " + describeObject(owner))
 		}

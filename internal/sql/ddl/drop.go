@@ -171,8 +171,9 @@ func (d *dropper) dropDependentDefaults(user *schema.Table, sequence schema.OID)
 	setDefaultDependencies(user)
 }
 
+// namesRelation is false for a partition's bound, which keeps the OID of a dropped relation as a number.
 func namesRelation(check schema.Check, oid schema.OID) bool {
-	return slices.Contains(schema.ListDefaultSequences(check.Expression), oid)
+	return !check.IsPartitionBound && slices.Contains(schema.ListDefaultSequences(check.Expression), oid)
 }
 
 // dropDependentChecks removes the checks of user, a private copy, that name the relation oid.
