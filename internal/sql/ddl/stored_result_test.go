@@ -3,6 +3,9 @@ package ddl_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/server/servertest"
 )
@@ -49,4 +52,33 @@ func TestRedefinitionConflictsWithConcurrentResults(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOnlineChangeOfRowTypeFailsIfAnIndexHasComeToUseIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+		connection, changer, holder := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, 1);
+			CREATE TABLE indexed (amount int); INSERT INTO indexed VALUES (14);
+			CREATE FUNCTION convert_amount(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+				AS 'DECLARE converted t.amount%TYPE := $1; BEGIN RETURN converted; END'`)
+		servertest.Execute(t, holder, "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE") // This blocks the fill of token.
+		changeError := make(chan error, 1)
+		go func() {
+			_, err := changer.Exec(t.Context(), "ALTER TABLE t ALTER amount TYPE numeric(3, -1), ADD token uuid DEFAULT gen_random_uuid()")
+			changeError <- err
+		}()
+		time.Sleep(time.Second)
+		if loadTable(t, cluster.GetStore(1)).Change == nil {
+			t.Fatal("the online change is not in progress")
+		}
+		servertest.Execute(t, connection, "CREATE INDEX ON indexed (convert_amount(amount))")
+		servertest.Execute(t, holder, "ROLLBACK")
+		if err := <-changeError; servertest.GetSQLState(err) != pgerrcode.ObjectInUse {
+			t.Errorf("the online change returned %v, expected 55006", err)
+		}
+		if !servertest.QueryValue[bool](t, connection, "SELECT count(*) = 1 FROM indexed WHERE convert_amount(amount) = convert_amount(14)") {
+			t.Error("the index misses its row")
+		}
+	})
 }

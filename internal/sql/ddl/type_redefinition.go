@@ -83,7 +83,7 @@ func (s *statement) compareTypes(original, current schema.Descriptor) func(*sche
 	}
 }
 
-// mayRoutineUseType reports whether some routine has the type of descriptor in its signature, or its name in the body.
+// mayRoutineUseType reports whether some routine has the type of descriptor in its signature, or its name in the body or a default.
 func (s *statement) mayRoutineUseType(descriptor schema.Descriptor) bool {
 	object := descriptor.GetObject()
 	// A literal or a quoted identifier doubles its delimiter, and the name of an array type may be truncated.
@@ -95,7 +95,7 @@ func (s *statement) mayRoutineUseType(descriptor schema.Descriptor) bool {
 	}
 	return len(s.base.FilterRoutines(func(r *schema.Routine) bool {
 		return slices.ContainsFunc(append(schema.ListParameterTypes(r.Parameters), r.Result), isDefinedType) ||
-			strings.Contains(strings.ToLower(r.Body), name)
+			strings.Contains(strings.ToLower(r.FormatBodyWithDefaults()), name)
 	})) > 0
 }
 

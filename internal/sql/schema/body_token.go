@@ -80,8 +80,10 @@ func (l tokenList) findDeclaredVariable(index int) int {
 	return -1
 }
 
-// isInCast reports whether the innermost parentheses around the token at index are those of CAST.
+// isInCast reports whether the innermost parentheses around the token at index may be those of CAST. In a part of a
+// dynamic statement, the opening one can be missing.
 func (l tokenList) isInCast(index int) bool {
+	isClosed := l.get(l.findArgumentEnd(index)).Is(")")
 	for depth := 0; index >= 0; index-- {
 		if l[index].Is(")") {
 			depth++
@@ -91,7 +93,7 @@ func (l tokenList) isInCast(index int) bool {
 			}
 		}
 	}
-	return l.get(index - 1).Is("cast")
+	return l.get(index-1).Is("cast") || index < 0 && isClosed
 }
 
 // typeName is the name of a type, name%ROWTYPE or name.column%TYPE.
@@ -120,6 +122,19 @@ func (l tokenList) parseTypeName(index int, caller *Routine) (name typeName, may
 	return name, true
 }
 
+// parseDynamicTypeName is parseTypeName for the tokens of a literal that EXECUTE may run, or that may be a part of its statement.
+func (l tokenList) parseDynamicTypeName(index int, caller *Routine) (name typeName, mayBeType bool) {
+	name, mayBeType = l.parseTypeName(index, caller)
+	// What precedes the literal is unknown, and a typed literal within it has lost its quotes.
+	next := l.get(index + 1)
+	name.mayBeRelation = name.mayBeRelation || name.start == 0 && !next.Is(".") || next.Is("(") && next.Start > l[index].GetEnd()
+	return name, name.name != "" && (mayBeType || name.mayBeRelation)
+}
+
+func isReservedKeyword(token parse.Token) bool {
+	return token.Is(token.Name) && types.Keywords[token.Name] == 'R'
+}
+
 // expressionKeywords are the words, besides the reserved keywords of SQL, that precede an expression or a variable in PL/pgSQL.
 var expressionKeywords = strings.Fields("begin between by declare elsif foreach if loop return while")
 
@@ -134,7 +149,7 @@ func (l tokenList) isTypePosition(name typeName, caller *Routine) bool {
 		return next.Is(")") || next.Is("[") || next.Is("array")
 	}
 	isParameter := slices.ContainsFunc(caller.Parameters, func(p RoutineParameter) bool { return p.Name == name.name })
-	followsKeyword := previous.Is(previous.Name) && (types.Keywords[previous.Name] == 'R' || slices.Contains(expressionKeywords, previous.Name))
+	followsKeyword := isReservedKeyword(previous) || slices.ContainsFunc(expressionKeywords, previous.Is)
 	return previous.Name != "" && !followsKeyword && !isParameter
 }
 
@@ -148,10 +163,12 @@ func (l tokenList) isRowTypePosition(name typeName) bool {
 		return earlier.Is(":")
 	case previous.Is("as"):
 		return l.isInCast(name.start)
+	case next.Is("u") && l.get(name.end+1).Is("&") && l.get(name.end+2).IsString:
+		return true
 	case next.IsString:
-		return strings.IndexAny(strings.TrimLeft(unquoteLiteral(next.Text), "Ee \t\n"), "({") == 0
+		return strings.IndexAny(strings.TrimLeft(unquoteLiteral(next.Text), "Ee \t\n"), `({\`) == 0
 	}
-	isColumnDefinition := (earlier.Is("(") || earlier.Is(",")) && previous.Name != "" && !previous.Is("select") &&
+	isColumnDefinition := (earlier.Is("(") || earlier.Is(",")) && previous.Name != "" && !isReservedKeyword(previous) &&
 		slices.ContainsFunc([]string{",", ")", "[", "array"}, next.Is)
 	return isColumnDefinition || l.findDeclaredVariable(name.start) >= 0
 }

@@ -75,9 +75,17 @@ func (s *dependencySearch) listDeclaredPaths(routine *Routine) (paths [][]string
 // visitTypeNames finds the types that the quoted body of caller may name.
 func (s *dependencySearch) visitTypeNames(caller *Routine) {
 	tokens := tokenList(parse.ListTokens(caller.Body))
-	for i := range tokens {
-		if name, mayBeType := tokens.parseTypeName(i, caller); mayBeType {
+	addType := func(name typeName, mayBeType bool) {
+		if mayBeType {
 			s.addMatches(caller, name.qualifier, s.newTypeFinder(name))
+		}
+	}
+	for i, token := range tokens {
+		if addType(tokens.parseTypeName(i, caller)); token.IsString && s.hasExecute {
+			statement := tokenList(parse.ListTokens(unquoteLiteral(token.Text)))
+			for index := range statement {
+				addType(statement.parseDynamicTypeName(index, caller))
+			}
 		}
 	}
 }

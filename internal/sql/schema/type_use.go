@@ -44,6 +44,17 @@ func (c *Catalog) FindTypeUse(relation *Table, mayCall func(caller, callee *Rout
 	return use
 }
 
+// FormatBodyWithDefaults returns the body of r, followed by the default of each parameter as another statement.
+func (r *Routine) FormatBodyWithDefaults() string {
+	text := r.Body
+	for _, parameter := range r.Parameters {
+		if parameter.Default != "" {
+			text += "\n; " + parameter.Default
+		}
+	}
+	return text
+}
+
 // typeUseScanner adds the uses in the body of routine to a TypeUse. A type is relevant if it depends on oid.
 type typeUseScanner struct {
 	*TypeUse
@@ -60,7 +71,7 @@ type typeUseScanner struct {
 }
 
 func (s *typeUseScanner) scanBody() {
-	s.tokens, s.variables, s.isRecognized = parse.ListTokens(s.routine.Body), map[string]types.Type{}, map[int]bool{}
+	s.tokens, s.variables, s.isRecognized = parse.ListTokens(s.routine.FormatBodyWithDefaults()), map[string]types.Type{}, map[int]bool{}
 	s.declareParameters()
 	for i, token := range s.tokens {
 		s.HasHandler = s.HasHandler || token.Is("exception") && s.tokens.get(i+1).Is("when")
@@ -129,16 +140,14 @@ func (s *typeUseScanner) scanStatementLiteral(literal parse.Token) {
 	tokens := tokenList(parse.ListTokens(unquoteLiteral(literal.Text)))
 	for i, token := range tokens {
 		isRelevant := func(t types.Type) bool { return t.DependsOn(s.oid) }
-		name, mayBeType := tokens.parseTypeName(i, s.routine)
-		// What precedes or follows the literal is unknown.
-		name.mayBeRelation = name.mayBeRelation || name.start == 0 && !tokens.get(i+1).Is(".")
+		name, mayBeType := tokens.parseDynamicTypeName(i, s.routine)
 		isCall := slices.ContainsFunc(s.routines, func(r *Routine) bool {
 			return r.Name == token.Name && (s.hasRelevantResult(r) || slices.ContainsFunc(r.Parameters, func(p RoutineParameter) bool {
 				t, _ := s.search.GetType(p.Type)
 				return isRelevant(t)
 			}))
 		})
-		if isCall || (mayBeType || name.mayBeRelation) && slices.ContainsFunc(s.listTypes(name), isRelevant) {
+		if isCall || mayBeType && slices.ContainsFunc(s.listTypes(name), isRelevant) {
 			s.UsesWholeValue, s.IsNamed = true, true
 		}
 	}

@@ -356,6 +356,71 @@ ALTER TABLE shape RENAME a TO c
 DROP INDEX by_key
 --> DROP INDEX
 
+-- A dynamic statement binds its type names like a body, also in a part of a cast and before a nested literal.
+CREATE FUNCTION cast_dynamically(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN EXECUTE 'SELECT (ROW(1, 2)::shape).a' INTO x; RETURN x; END $$;
+  CREATE INDEX by_key ON items (cast_dynamically(value))
+--> CREATE FUNCTION
+DROP TABLE shape
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_key depends on it
+ALTER TABLE shape RENAME TO old_shape
+--> ERROR 2BP01: cannot alter the meaning of a name in a function's body because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+CREATE FUNCTION cast_in_parts(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN EXECUTE 'SELECT (CAST(ROW(' || x || ', 2) AS shape)).a' INTO x; RETURN x; END $$;
+  CREATE INDEX by_key ON items (cast_in_parts(value))
+--> CREATE FUNCTION
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+CREATE FUNCTION parse_dynamically(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ BEGIN EXECUTE 'SELECT (shape ''(1,2)'').a' INTO x; RETURN x; END $$;
+  CREATE INDEX by_key ON items (parse_dynamically(value))
+--> CREATE FUNCTION
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+
+-- Literals with escapes, and the default of a parameter.
+CREATE FUNCTION parse_escape(x int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT (shape E'\x281,2)').a + x $$;
+  CREATE INDEX by_key ON items (parse_escape(value))
+--> CREATE FUNCTION
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+CREATE FUNCTION parse_unicode(x int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT (shape U&'(1,2)').a + x $$;
+  CREATE INDEX by_key ON items (parse_unicode(value))
+--> CREATE FUNCTION
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+CREATE FUNCTION add_default(x int, fields jsonb DEFAULT to_jsonb(ROW(1, 2)::shape)) RETURNS int IMMUTABLE RETURN x + (fields->'a')::int
+--> CREATE FUNCTION
+CREATE FUNCTION call_with_default(x int) RETURNS int IMMUTABLE LANGUAGE sql RETURN add_default(x);
+  CREATE INDEX by_key ON items (call_with_default(value))
+--> CREATE FUNCTION
+ALTER TABLE shape RENAME a TO c
+--> ERROR 2BP01: cannot alter table shape because index by_key depends on it
+DROP INDEX by_key
+--> DROP INDEX
+DROP FUNCTION add_default, call_with_default
+--> DROP FUNCTION
+
+-- A name after a keyword is no column's type.
+CREATE FUNCTION count_distinct(x int) RETURNS int IMMUTABLE LANGUAGE sql AS
+  $$ SELECT count(DISTINCT shape) + length(trim(BOTH shape)) FROM unnest(ARRAY[x::text]) shape GROUP BY shape $$;
+  CREATE INDEX by_key ON items (count_distinct(value))
+--> CREATE FUNCTION
+ALTER TABLE shape ADD extra int; ALTER TABLE shape DROP extra
+--> ALTER TABLE
+DROP INDEX by_key
+--> DROP INDEX
+
 -- Generated columns and partition keys. An empty table prevents nothing.
 CREATE TABLE generated (value int, key int GENERATED ALWAYS AS (get_a(value)) STORED); INSERT INTO generated VALUES (1)
 --> CREATE TABLE
