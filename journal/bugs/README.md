@@ -507,6 +507,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A polymorphic function returned a value outside its domain](polymorphic-result-skips-domain.md) | A routine's polymorphic types keep their domain |
 | [A function outside an index's search path could not be replaced](function-outside-path-is-a-dependency.md) | The caller's schema counts only under a session's path |
 | [A view could not have a `regtype` literal of a temporary table](temporary-regtype-literal-refused.md) | It can, and is dropped with the table |
+| [Polymorphic domains made an index of 0.4.0 miss rows](polymorphic-domain-regressions.md) | An immutable routine does not round to a domain |
+| [A partition lost its bound with the table that the bound named](partition-loses-its-bound.md) | A bound depends on no object |
 | [A cascade could not move a child to another partition](cascade-cannot-move-child.md) | Actions route their rows like an `UPDATE` |
 | [A recovery could fill the disk of a survivor](replay-fills-disk.md) | A replay stops at half of the reserve, and is repeated alone |
 | [Valid statements failed as mistakes](valid-statements-fail-as-mistakes.md) | `oids = false` is accepted, and absent features get `0A000` |

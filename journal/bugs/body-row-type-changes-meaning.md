@@ -13,11 +13,15 @@ A table's row type, unlike a standalone type, is not among a transaction's recor
 
 - A change that requires an empty table conflicts with that table's open transactions, and is never an online change.
 - A block that has built an index compares the types and names again if another schema change commits first. The test of concurrent changes found that both had committed.
-- An online change of the row type fails at its end if a dependent index has appeared. This one has no test.
+- An online change of the row type fails at its end if a dependent index has appeared.
 
 **Elsewhere.** The restore of single tables copies index entries, and compared only the routines with the cluster's. It now also compares the types that their quoted bodies name, or restores a missing one.
 
 **Failed attempt.** At first a table's name counted wherever an enum's does. So the alias in `unnest(x) AS tags)` prevented `ADD COLUMN` on a table `tags`. It now counts only in a cast, a declaration, a column definition or a typed literal.
+
+**Review.** A tester tried seven changes against each of about 80 indexed bodies, on a table and on a composite type. These gaps changed results, and are closed:
+dropping or replacing a type that only a dynamic statement names; a `CAST` that is split over literals; a typed literal within a literal, or with an escape; and a parameter's default.
+`count(DISTINCT item)` and `trim(BOTH email)` were taken for column definitions, and prevented `ADD COLUMN` on tables of those names. A table with the name of a built-in type that a body declares still cannot change.
 
 **Rejected, by reasoning.**
 
@@ -27,6 +31,6 @@ A table's row type, unlike a standalone type, is not among a transaction's recor
 **Cost.** Some harmless changes are refused: widening a field whose `%TYPE` is taken, or adding a field to a type that a body holds in an array, passes by name, or gets from a function in `FROM`.
 A change of fields searches all bodies for the type's name; not timed.
 
-**What remains.** Names that are built at run time, the search paths of sessions, and the columns of tables that a body reads. A function whose result depends on those is not immutable.
+**What remains.** [Names that are built at run time](../../test/knownissues/function_type_test.go), the search paths of sessions, and the columns of tables that a body reads. A function whose result depends on those is not immutable.
 
-**Tests.** `internal/sql/ddl/testdata/body_row_types.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestTableIsNotRestoredWithIndexEntriesOfAnotherRowType`.
+**Tests.** `internal/sql/ddl/testdata/body_row_types.sql`, `TestRedefinitionConflictsWithConcurrentResults`, `TestOnlineChangeOfRowTypeFailsIfAnIndexHasComeToUseIt`, `TestTableIsNotRestoredWithIndexEntriesOfAnotherRowType`.

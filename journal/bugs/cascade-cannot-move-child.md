@@ -15,4 +15,9 @@
 
 **What remains.** `23514` if only a `BEFORE UPDATE` trigger of the child, or the parent's move to another region, changes the partition key. Routing those would add that cost to every child with such a trigger or with `region_from`.
 
+Both have [an expected-failure test](../../test/knownissues/partition_move_test.go).
+
+**Review.** A tester compared 1,100 random statements with PostgreSQL 15, with row triggers, subpartitions, grandchildren and three regions, and found no difference.
+Nor did a move of 150,000 children, or the 22,496 changes that a feed sent for concurrent moves and inserts while nodes were paused.
+
 **Tests.** `action_moves.sql`, recorded from PostgreSQL 15, and `action_move_regions.sql`.

@@ -12,4 +12,6 @@
 
 **Differences.** `anyelement` arguments that mix a domain with its base type still use the base type, where PostgreSQL finds no function.
 
+[A review](polymorphic-domain-regressions.md) found three regressions, and exempted some immutable functions.
+
 **Test.** `polymorphic_domains.sql`, recorded from PostgreSQL 15.
