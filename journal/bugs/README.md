@@ -205,7 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A region's drop and a schema change stalled after a bulk deletion](emptiness-check-passes-one-deleted-row.md) | The pages of a scan grow after an empty one |
 | [Inserts failed while a column with a function in its default was added](inserts-fail-during-default-with-function.md) | The function finds the executor of the writer |
 | [`finalize` rolls back some online schema changes](finalize-rolls-back-online-change.md) | Open |
-| [A writer fills an added column under its own search path](fill-follows-writer-search-path.md) | Open |
+| [A writer fills an added column under its own search path](fill-follows-writer-search-path.md) | Such a change runs in one transaction |
 | [Reads of table lock fences made local transactions bulk](fence-reads-caused-bulk-commits.md) | They no longer count against the budget |
 | [A bounded-stale query reported a future timestamp after a restart](future-timestamp-after-restart.md) | It waits for its new snapshot |
 | [Two sessions held `ACCESS EXCLUSIVE`](waiter-overtakes-table-lock.md) | A fence waits for the grants that went ahead |

@@ -1,9 +1,12 @@
 package ddl_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -37,4 +40,39 @@ func TestWriterFillsAnAddedColumnWhoseDefaultCallsAFunction(t *testing.T) {
 		testutil.RequireNoError(t, <-result)
 		servertest.WaitUntilTrue(t, author, 0, "SELECT count(DISTINCT code) = 4 FROM t WHERE length(code) = 32")
 	})
+}
+
+func TestWriterWithAnotherSearchPathChangesNoValueOfASchemaChange(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]string{
+		"fill":       "ADD code text DEFAULT add_prefix(gen_random_uuid()::text)",
+		"conversion": "ALTER v TYPE text USING add_prefix(v::text)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+				author, holder, writer := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
+				servertest.Execute(t, author, `CREATE TABLE t (id int PRIMARY KEY, v int, w int); INSERT INTO t SELECT generate_series(1, 3000), 0; CREATE SCHEMA app;
+					CREATE FUNCTION get_prefix() RETURNS text IMMUTABLE RETURN 'author';
+					CREATE FUNCTION app.get_prefix() RETURNS text IMMUTABLE RETURN 'writer';
+					CREATE FUNCTION add_prefix(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT get_prefix() || $1'`)
+				servertest.Execute(t, holder, "BEGIN; SELECT FROM t WHERE id = 2999 FOR UPDATE") // This blocks the last batch.
+				var statements sync.WaitGroup
+				for _, step := range []struct {
+					connection *pgx.Conn
+					statement  string
+				}{{author, "ALTER TABLE t " + change}, {writer, "SET search_path = app, public; UPDATE t SET w = 1 WHERE id IN (1, 3000)"}} {
+					statements.Go(func() {
+						if _, err := step.connection.Exec(t.Context(), step.statement); err != nil {
+							t.Errorf("%s: %v", step.statement, err)
+						}
+					})
+					time.Sleep(2 * time.Second)
+				}
+				servertest.Execute(t, holder, "ROLLBACK")
+				statements.Wait()
+				servertest.WaitUntilTrue(t, author, 0, "SELECT count(*) = 3000 FROM t WHERE t::text LIKE '%author%'")
+			})
+		})
+	}
 }

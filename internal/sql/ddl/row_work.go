@@ -40,6 +40,12 @@ type rowPass struct {
 func (b *tableBuilder) planRowWork() {
 	old, target := b.original, b.table
 	work := &rowWork{isOnline: !b.needsOneTransaction && !b.table.IsTemporary()}
+	// Writers evaluate these for existing rows, each under its own search path.
+	for _, expressions := range []map[kvrow.ColumnID]string{b.fillDefaults, b.change.Conversions} {
+		for _, text := range expressions {
+			work.isOnline = work.isOnline && !b.editor.DependsOnSearchPath(old, text)
+		}
+	}
 	work.WritesRows = len(b.change.Fill) > 0 ||
 		slices.ContainsFunc(target.Indexes, func(index schema.Index) bool { return !old.HasStorage(index.StorageID) })
 	work.NeedsBackfill = work.WritesRows ||

@@ -297,3 +297,26 @@ func (s *dependencySearch) listPathNamespaces(routine *Routine) (oids []OID) {
 	}
 	return oids
 }
+
+// DependsOnSearchPath reports whether expression, over the row of relation, may run a quoted body in which the
+// session's search path decides whether a name denotes a user's function, type or table.
+func (c *Catalog) DependsOnSearchPath(relation *Table, expression string) bool {
+	s := c.searchDependencies(relation, nil, []string{expression})
+	namespaces := c.ListNamespaces(s.database)
+	for _, oid := range s.found {
+		routine := c.GetRoutine(oid)
+		if routine == nil || routine.BodyForm != StringBody || !s.mayHaveSessionPath(routine) {
+			continue
+		}
+		tokens := tokenList(parse.ListTokens(routine.Body))
+		for i, token := range tokens {
+			hasObject := func(namespace *Namespace) bool {
+				return c.FindTypeDescriptor(namespace.OID, token.Name) != nil || len(c.overloads[qualifiedName{namespace.OID, token.Name}]) > 0
+			}
+			if token.Is("execute") || token.Name != "" && tokens.getQualifier(i) == "" && slices.ContainsFunc(namespaces, hasObject) {
+				return true
+			}
+		}
+	}
+	return false
+}
