@@ -393,6 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | The leader locks the first free row of many candidates |
+| [Remote workers without `SKIP LOCKED` queue without limit](remote-workers-queue-without-limit.md) | Open: overload is measured for each row |
 | [`COPY` of a query that writes starved](copy-of-writing-query-starves.md) | The outer statement remembers the query's effects |
 | [A large `NOTIFY` delayed all others](notifications-times-listeners.md) | A batch visits each listener once |
 | [One busy group stopped the others of its node](busy-group-stops-node.md) | It gets its own goroutine for proposals, entries, ticks and flushes |
