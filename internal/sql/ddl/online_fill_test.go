@@ -44,24 +44,24 @@ func TestWriterFillsAnAddedColumnWhoseDefaultCallsAFunction(t *testing.T) {
 
 func TestWriterWithAnotherSearchPathChangesNoValueOfASchemaChange(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]string{
-		"fill":       "ADD code text DEFAULT add_prefix(gen_random_uuid()::text)",
-		"conversion": "ALTER v TYPE text USING add_prefix(v::text)",
+	for name, test := range map[string]struct{ change, write string }{
+		"fill":       {"ADD code text DEFAULT add_prefix(gen_random_uuid()::text)", "UPDATE t SET v = 1 WHERE id = 2"},
+		"conversion": {"ALTER v TYPE text USING add_prefix(v::text)", "INSERT INTO t VALUES (0, 1)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
 				author, holder, writer := cluster.Connect(1), cluster.Connect(1), cluster.Connect(1)
-				servertest.Execute(t, author, `CREATE TABLE t (id int PRIMARY KEY, v int, w int); INSERT INTO t SELECT generate_series(1, 3000), 0; CREATE SCHEMA app;
-					CREATE FUNCTION get_prefix() RETURNS text IMMUTABLE RETURN 'author';
+				servertest.Execute(t, author, `CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0); CREATE SCHEMA app;
+					CREATE FUNCTION get_prefix() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(3); RETURN 'author'; END $$;
 					CREATE FUNCTION app.get_prefix() RETURNS text IMMUTABLE RETURN 'writer';
 					CREATE FUNCTION add_prefix(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT get_prefix() || $1'`)
-				servertest.Execute(t, holder, "BEGIN; SELECT FROM t WHERE id = 2999 FOR UPDATE") // This blocks the last batch.
+				servertest.Execute(t, holder, "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE") // This blocks a fill, and the sleep a conversion.
 				var statements sync.WaitGroup
 				for _, step := range []struct {
 					connection *pgx.Conn
 					statement  string
-				}{{author, "ALTER TABLE t " + change}, {writer, "SET search_path = app, public; UPDATE t SET w = 1 WHERE id IN (1, 3000)"}} {
+				}{{author, "ALTER TABLE t " + test.change}, {writer, "SET search_path = app, public; " + test.write}} {
 					statements.Go(func() {
 						if _, err := step.connection.Exec(t.Context(), step.statement); err != nil {
 							t.Errorf("%s: %v", step.statement, err)
@@ -71,7 +71,7 @@ func TestWriterWithAnotherSearchPathChangesNoValueOfASchemaChange(t *testing.T) 
 				}
 				servertest.Execute(t, holder, "ROLLBACK")
 				statements.Wait()
-				servertest.WaitUntilTrue(t, author, 0, "SELECT count(*) = 3000 FROM t WHERE t::text LIKE '%author%'")
+				servertest.WaitUntilTrue(t, author, 0, "SELECT bool_and(t::text NOT LIKE '%writer%') FROM t")
 			})
 		})
 	}
