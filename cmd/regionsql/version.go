@@ -9,7 +9,7 @@ import (
 )
 
 // releaseVersion is the newest heading of CHANGELOG.md.
-const releaseVersion = "0.4.0"
+const releaseVersion = "0.5.0"
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{

@@ -9,7 +9,7 @@ resources:
 images:
   - name: regionsql
     newName: registry.example.com/regionsql
-    newTag: 0.4.0
+    newTag: 0.5.0
 replicas:
   - name: regionsql
     count: 3

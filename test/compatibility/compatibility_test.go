@@ -100,7 +100,7 @@ func TestFixtureOfEveryReleaseIsReadable(t *testing.T) {
 			})
 		}
 	}
-	for version := clusterversion.Version(1); version <= clusterversion.Supported.Oldest; version++ {
+	for version := clusterversion.Version(1); version <= clusterversion.Version6; version++ {
 		if !hasVersion[version] {
 			t.Errorf("testdata has no fixture of format version %d", version)
 		}

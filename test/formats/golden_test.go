@@ -15,7 +15,7 @@ import (
 )
 
 // latestReleasedVersion is the highest cluster version whose golden files are final. A release raises it.
-const latestReleasedVersion clusterversion.Version = 5
+const latestReleasedVersion clusterversion.Version = 6
 
 var updatesGoldenFiles = flag.Bool("update", false, "rewrite the golden files of the unreleased cluster version")
 
