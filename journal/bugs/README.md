@@ -607,3 +607,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The progress of one scan extended the timeouts of later statements](progress-outlives-its-attempt.md) | Each attempt begins without evidence |
 | [A resumed backup needed the key of a region that was gone](checkpoint-outlives-its-key.md) | Its checkpoints are files in its location |
 | [A second escrow update of a row panicked while its transaction spilled](spill-clears-earlier-delta.md) | The earlier entry is copied |
+| [The loser of a race for a key repeated its deadlock for 53 s](key-race-repeats-through-hold.md) | After one release, it waits for the key alone |

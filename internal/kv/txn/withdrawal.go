@@ -29,7 +29,9 @@ func (t *transaction) withdrawRequests(first protocol.RequestNumber) {
 
 // yieldKey releases the locks of a statement whose call victim has lost the race for a key, and restarts the statement.
 func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
-	if !t.locks.statement.hasEarlierLocks {
+	// A release keeps the holds, so a deadlock that outlasts one may run through those.
+	mayAwaitHolds := t.locks.hasReleased && len(t.reads.conditions) > 0
+	if !t.locks.statement.hasEarlierLocks && !mayAwaitHolds {
 		t.releaseLocks()
 		return t.restartStatement()
 	}
