@@ -115,3 +115,19 @@ func TestLateNearbyReplicaLeavesTimeForTheHome(t *testing.T) {
 		}
 	})
 }
+
+// The gateway's own node refuses in no time, so only the delays use up the rest of the timeout.
+func TestRetriesDuringATransferEndAtTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, maxAttemptCount = 500 * time.Millisecond, 100
+		session := startRouter(t, memnet.New(1), func(clusterid.NodeID) protocol.Status { return protocol.OK }).NewSession(noTransaction{})
+		session.BeginStatement(kv.StatementOptions{UnavailableTimeout: timeout}, new(kv.Stats))
+		session.deadline.addWait(timeout * 4 / 5)
+		session.deadline.transferSince = time.Now()
+		for attempt := 0; session.waitBeforeRetry(t.Context(), 2, attempt) == nil; attempt++ {
+			if attempt == maxAttemptCount {
+				t.Fatalf("%v of the timeout remain after %d attempts", session.deadline.getRemaining(), attempt)
+			}
+		}
+	})
+}

@@ -210,7 +210,7 @@ func (s *Session) waitBeforeRetry(ctx context.Context, home clusterid.RegionID, 
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
 	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
 	if s.deadline.isInTransfer() {
-		delay = min(delay, s.deadline.getRemaining()/4)
+		delay = min(delay, max(s.deadline.getRemaining()/4, time.Millisecond))
 	}
 	if 2*delay >= s.deadline.getRemaining() {
 		return s.failAsUnavailable(home)
