@@ -10,4 +10,6 @@ The transaction took that to mean that its directory was too old, and discarded 
 
 **Cost.** If it then writes, its prepare validates those reads like any others.
 
+**Remaining.** Under constant moves on real processes, 2 of 565 blocks that only read still got `40001`, against none of 860 without moves. That may be ordinary uncertainty (S5); it was not traced.
+
 **Test.** `TestMoveFailsNoReaderWithLearnedLocks`.
