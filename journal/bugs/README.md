@@ -609,3 +609,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A second escrow update of a row panicked while its transaction spilled](spill-clears-earlier-delta.md) | The earlier entry is copied |
 | [The loser of a race for a key repeated its deadlock for 53 s](key-race-repeats-through-hold.md) | After one release, it waits for the key alone |
 | [Retries during a transfer approached the deadline without reaching it](retries-in-transfer-never-end.md) | The delay is at least 1 ms |
+| [A waiter for a table lock is refused 2 s late in a cut-off region](table-lock-waiter-refused-late.md) | Open |

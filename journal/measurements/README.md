@@ -35,6 +35,7 @@
 | [Release audit](release-audit.md) | The documented promises, checked by separate clients |
 | [Feeds, backups, routines and reads together under faults](feature-interactions.md) | The promises of those features, checked by separate clients |
 | [The promises of 0.4.0, checked from outside](promise-check-0.4.0.md) | All features together under faults, upgrades and a region loss |
+| [The promises of 0.5.0, checked from outside](promise-check-0.5.0.md) | Counts and a verdict for each promise; one late refusal |
 | [Why cross-region checkouts exceed 750 ms](cross-region-tail.md) | Retries after a price change, and why short trials miss |
 | [Routines, triggers and queues](routines.md) | Their speed against PostgreSQL; job queues on five regions |
 | [Restores of an archive under the shop's load](archive-restores.md) | 40 restored moments, a region from a backup, and the search for credentials |
