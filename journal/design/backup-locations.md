@@ -1,7 +1,7 @@
 # Backups as jobs, in a location
 
 A backup was one stream through one node, and could only start over. All figures are single runs of `test/benchmark/bulk-data.sh` on 6 cores of a busy
-machine, with `--cache-size 128MiB`. [performance.md](../../docs/performance.md#backup-and-restore) has the totals.
+machine, with `--cache-size 128MiB`. [The figures of 0.4.0](../measurements/figures-of-0.4.0.md#backup-and-restore) have the totals.
 
 ## Rows or Pebble's tables
 

@@ -49,6 +49,6 @@ and 0.9% for applying global entries, which another task did before. The kernel'
 A node wrote about 75 KB/s of witnessed entries, and 240 KB/s with `export = all`.
 
 From that profile we guessed that fewer syncs would gain little. Then `test/benchmark/checkout-cost.sh`, on the quiet machine at 2,000 checkouts a second, gave
-medians of 4.61 ms for 0.3.0, 5.25 with `export = replicated` and 5.27 with `export = all`. So the cost was per message, not per byte. [The figures after the change](../../docs/performance.md#cost-of-surviving-a-regions-loss) are in the manual.
+medians of 4.61 ms for 0.3.0, 5.25 with `export = replicated` and 5.27 with `export = all`. So the cost was per message, not per byte. [The figures of 0.4.0](../measurements/figures-of-0.4.0.md#cost-of-surviving-a-regions-loss) have the cost after the change.
 A witness that shared its subscription with a read replica got a shipment every 5 ms, and synced and reported each one. It now does so every 20 ms, like any other.
 That lowered the syncs from 215 to 114 a second per node. One pair of runs on the shared machine gave 5.54 and 5.35 ms, which is within their spread.

@@ -11,7 +11,9 @@
 | [Correcting the zones and the rate search](zones-and-search.md) | The delay between zones, the rate search and PostgreSQL's set-up |
 | [Sustained rates against 0.3.0](rates-against-0.3.0.md) | Each run of 60 s, and what missed first |
 | [Sustained rates against 0.4.0](rates-against-0.4.0.md) | Five regions with and without zones, and the fixed part of the CPU time |
+| [Sustained rates of 0.5.0](rates-of-0.5.0.md) | Five regions and one, alternated with 0.4.0: no clear gain |
 | [Figures from before 0.3.0](figures-before-0.3.0.md) | All runs of rates, hot rows, faults and bursts, beside release 0.2.0 |
+| [Figures of 0.4.0 and earlier builds](figures-of-0.4.0.md) | What the performance page had before 0.5.0, with the commands |
 | [Acceptance tests of region loss](region-loss-acceptance.md) | What the strict seeds and the shop on real processes found |
 | [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
 | [The whole peak on separate machines](peak.md) | 25,000 checkouts a second with TLS, export and order history, and its bursts and faults |
@@ -45,9 +47,10 @@
 | [The rolling upgrade from 0.4.0](upgrade-from-0.4.0.md) | Real processes under load, with a feed, an archive and jobs; the fixtures of all releases |
 | [Verdicts on the silent differences](silent-differences.md) | Which documented differences from PostgreSQL lose data or give wrong results |
 | [Verdicts on access and secrets](access-verdicts.md) | Logins, keys on other regions' disks, and the secrets of backups |
-| [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is that of 0.4.0 at a fixed rate; a publication adds 3 to 12% |
+| [The cost of the fixes after 0.4.0](cost-of-fixes-after-0.4.0.md) | CPU per checkout is at most that of 0.4.0 at a fixed rate; a publication adds 3 to 12% |
 | [Overload against 0.4.0](overload-against-0.4.0.md) | Goodput holds at twice the capacity, but not for the shop at four times or after a kill |
 | [Scenarios after 0.4.0](scenarios-after-0.4.0.md) | Thirteen scenarios, three runs each, and those that did not run |
+| [Scenarios of 0.5.0](scenarios-of-0.5.0.md) | The other scenarios, three runs each; restarted nodes had the driver's cores |
 | [Where the time goes at the peak](where-the-time-goes.md) | The main job at full size, before and after the changes for speed |
 | [CPU per operation at 1, 10 and 100 times the concurrency](backlog.md) | Which work grows with the backlog |
 | [The sale at full size](sale-at-full-size.md) | 50,000 full checkouts a second on separate machines, while a zone loses power |

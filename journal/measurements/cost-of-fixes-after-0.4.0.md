@@ -48,3 +48,15 @@ The phases alternated on one cluster at 4a7f81ad, from which the host withheld a
 | With | 3.07, 3.10, 3.33 | 3.10 | Met, met, missed |
 
 That is 4% by the medians, and 6, 3 and 12% by pairs.
+
+## All fixes
+
+80cd3773 lacks only the last few fixes of 0.5.0, and includes its changes for speed, so their gain can hide a cost. It alternated with 0.4.0 on 400,000 products, before [the trials of the sustained rate](rates-of-0.5.0.md).
+
+| Cluster and rate | Server CPU per checkout on 0.4.0, ms | At 80cd3773 | By the medians |
+| --- | --- | --- | --- |
+| Five regions, 3,000 for 30 s | 3.49, 3.42, 3.51 | 3.04, 3.06, 3.22 | -12% |
+| Five regions, 5,000 until the miss, 9 to 24 s | 2.76, 2.77, 2.76 | 2.74, 2.77, 2.75 | 0% |
+| One region, 1,500 for 10 s | 1.89, 1.88, 1.84 | 1.82, 1.74, 1.79 | -5% |
+
+Every run at 3,000 and 1,500 met the objective. The host withheld 8.6, 10.8 and 7.9 s of CPU time from the whole runs of 0.4.0, and 1.8, 2.9 and 2.8 s from the others.

@@ -80,7 +80,7 @@ Each shard also read the sale's product pages at the whole rate, which the first
 
 Since 45 of these machines refused work at 20,000 a second, this one had 60: 18, 12, 15, 6 and 9 by region, so 417 checkouts a second for each. Two more ran MinIO and the drivers
 that had to outlive a node. Nodes had `--cache-size 2GiB` and `GOMAXPROCS=5`. a265e4049 loaded the shop in 6 min 15 s, and spread it in 3 minutes. All nodes then restarted with
-8faafaef1, whose server differs from the frozen 0.4.0 (91a8f98ea) only in its version string. [docs/performance.md](../../docs/performance.md#the-peak) has the figures of the bursts and faults. At the peak a local checkout's median was 173 ms, and at a tenth of it 57.
+8faafaef1, whose server differs from the frozen 0.4.0 (91a8f98ea) only in its version string. [A later entry](figures-of-0.4.0.md#the-peak) has the figures of the bursts and faults. At the peak a local checkout's median was 173 ms, and at a tenth of it 57.
 
 ```sh
 regionsql workload init shop --cluster cluster.json --products 4000000 --orders 75000000

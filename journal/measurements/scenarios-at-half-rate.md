@@ -1,6 +1,6 @@
 # Scenarios at half of the sustained rate
 
-[The performance page](../../docs/performance.md#scenarios) has each run's result. This page has the method and what that table leaves out.
+[The figures of 0.4.0](figures-of-0.4.0.md#scenarios) have each run's result, except for the thirteen scenarios that [ran again](scenarios-after-0.4.0.md). This page has the method and what that table leaves out.
 The machine was an otherwise idle 32-vCPU virtual machine, whose host has other tenants. The first runs were at 03a55d14, and the others at 5953ddf4. No run had a wrong answer.
 
 Five to twelve scenarios shared a cluster, each with a warm-up of 2 s. A run lasted 12 s, with these exceptions:
