@@ -55,6 +55,7 @@ Each entry has its own cost. These are the ones that users are likely to notice.
 | [A cascade fires the statement triggers of partitions](../bugs/cascade-fires-partition-statement-triggers.md) | Not reached | A wrong result |
 | [`finalize` rolls back some online schema changes](../bugs/finalize-rolls-back-online-change.md) | Not reached | A false error |
 | [Remote workers without `SKIP LOCKED` queue without limit](../bugs/remote-workers-queue-without-limit.md) | Not reached | Waits of over 90 s |
+| [A waiting `LOCK TABLE` is refused late in a cut](../bugs/table-lock-waiter-refused-late.md) | Not reached | After 7.1 s instead of 5 |
 | [Reads stall for 1 s in a global failover](../design/skipped-holds.md) | Not reached | A design exists, and was not built |
 | [Stalls and false errors](../bugs/verdicts-on-stalls-and-false-errors.md) | Not reached | Bulk transactions, lock orders, scans, waits during a cut, and the other rows so marked |
 | [Locks, recent writes, streams and exported snapshots exceeded the memory limit](../bugs/accumulated-memory-was-unbounded.md) | Fixed | |
