@@ -31,3 +31,11 @@ The medians are 4,400 and 4,000. The ranges touch, and the host withheld more fr
 | New | 33 L | 15 L | 11 L | 32 L | 1.79; 2.17 |
 
 The new build lasts longer at rates that it cannot hold, so two of its runs ran out of time. In the last one, CPU time per checkout rose from 1.6 to 2.2 ms over the trials, and it missed 2,400, which is worse than any run of 0.4.0. The cause was not examined.
+
+So f8bf198f then alternated with 0.4.0 on another machine, with one trial of 2,700 on each new cluster, after 6 s at 1,500. All six met the objective, and the host withheld under 0.5 s from each.
+That does not explain the miss, which came after a minute at higher rates.
+
+| Build | p99 of local checkouts, ms | CPU ms per checkout |
+| --- | --- | --- |
+| 0.4.0 | 18.5, 20.2, 18.6 | 1.67, 1.74, 1.75 |
+| f8bf198f | 17.3, 24.1, 17.5 | 1.70, 1.83, 1.71 |
