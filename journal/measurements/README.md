@@ -58,3 +58,4 @@
 | [Damage to every record](damaged-records.md) | 8,002 damages of the files of a node, with and without peers |
 | [Checks that could not fail in 0.4.0](weakened-checks.md) | The result of 33 actions, and which known-issue scripts can fail |
 | [The bugs between 0.4.0 and 0.5.0](bugs-of-0.5.0.md) | Each verdict, and what the fixes cost |
+| [Long runs of release 0.5.0](release-0.5.0.md) | Seeds, histories, and the reproductions that still show a bug |
