@@ -38,7 +38,7 @@ Another model, which had written none of these, compared the old and new code of
 | The tests of damaged files | Shared helpers | As strict, with one more comparison. The callers now make the write that moved out of `stopAndReadFiles` |
 | `TestRollingUpgrade` | It needs `-regions`, bounds failed checkouts at 2%, and fails on a panic | Stricter in `.ci/run`, with the same 14 steps. **`go test ./...` no longer runs it, and `-full` needs `-regions 5` to match its old form** |
 | `TestFixtureOfEveryReleaseIsReadable` | It needs a fixture of each format from 1 to 5, instead of any | Stricter. The bound is the oldest supported version, so it will not require one of version 6 |
-| The runner of the known-issue scripts | Five runs instead of three, each with a verdict line | Stricter on broken scripts and failed setups, which were skipped or accepted. **Looser on rare bugs**, and a run that succeeds excuses earlier broken ones |
+| The runner of the known-issue scripts | Each of its three runs needs a verdict line | Stricter on broken scripts and failed setups, which were skipped or accepted. A run that succeeds excuses earlier broken ones |
 | The global failover and the change of locality, in virtual time | Each has a control | The same 300 ms and `58R01`. The second no longer asserts that the change is still running. Neither runs on real processes now |
 | The clock steps | Every 400 ms instead of 1 s, and only `58R01` counts | A stricter verdict on **a harsher fault**. It no longer shows what steps 1 s apart do |
 | The two lock orders and the unique race | 850 ms instead of 1 s, and 2 s instead of 2.3 s | **Lower thresholds** for the bug, but a control must now stay below them, and each race must have one winner |

@@ -18,7 +18,7 @@ The runs used 5 cores of a machine with a load average of 50 to 100. "Under load
 | W20 | No test showed a busy leader's handover | `TestBusySlowLeaderHandsOver`, whose mutation was detected in 20 of 20 runs |
 | W21 | Three closed bugs said "Open" | They and three more name their fix and test |
 | W22 | A script that depended on timing could not fail | See below. Five still cannot fail on the absence of their bug |
-| W23 | The other scripts sleep for fixed times | **Not changed.** No setup failed, also under load, and a script now has five runs instead of three |
+| W23 | The other scripts sleep for fixed times | **Not changed.** No setup failed, also under load |
 | W26 | A test of cancellation raced a real timer | `TestStatementIsCanceledAmongItsChecks` uses a hook, and counts allocations. Its first two forms passed without the checks in schema changes, since later layers check too |
 | W27 | Mutations could be detected by chance | 76 name a test that seems random by its name or text. 70 were detected in 20 of 20 runs, and the six slowest in 5 of 5. **The survey of all tests by repetition was not repeated** |
 | W28 | A restarted voter could lose to an older backup | [Fixed](../bugs/plan-ignores-unapplied-move.md): `TestS20OlderBackupDoesNotReplaceTheMovedRowsOfARestartedVoter` |

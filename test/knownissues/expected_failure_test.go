@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxRunCount = 5
+	maxRunCount = 3
 	// timingMarker is a line of each script whose bug may not show on a faster or a busier machine.
 	timingMarker = "# Depends on timing."
 	// exitTimedOut is the exit status of timeout(1).
